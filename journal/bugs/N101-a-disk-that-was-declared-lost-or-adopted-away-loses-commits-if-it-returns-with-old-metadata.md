@@ -37,3 +37,8 @@ The model check has it in `model/rivals.rs`, where that schedule used to be the 
 
 ## The verdict
 What remains is now [a stated limit](../stated-limits.md).
+
+## Weighed again
+A new field does not help, since every byte that could hold it is put back or silent. The only cure is to wait, and each history that is left has the replies of an ordinary failure:
+the writer, a zone and a node are lost, which P1 says must open, or storage processes restart while a zone is out, which P6 says costs only time. So it is not taken, and nothing was built.
+An archive that is in reach [vetoes](../../crates/protocol/src/archiving/veto.rs) such a cut, if it has the later commits.

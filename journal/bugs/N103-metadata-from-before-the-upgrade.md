@@ -29,3 +29,9 @@ An upgrade straight from 0.1.0 needs `vouch` if a storage node is away, or if th
 ## Test
 The three tests of `metadata_from_before_there_were_witnesses` in `crates/protocol/tests/rules/witnessing.rs`. The samples of 0.1.0 open with no command.
 `checks/known-bugs/N103-metadata-from-before-the-upgrade.py` puts the file back too, and is expected to fail. Its control keeps the file.
+
+## Weighed again
+An upgrade from 0.1.0 is no failure, and happens once, with an operator at hand. So the rule that was built first is back: such metadata opens only after `vouch`. That closes the open case.
+A cluster that reaches its embedded store over loopback keeps the roll call, since it has one machine, and no spare can be anywhere else. So `ledgerline up` and the pinned samples still open unaided.
+
+The cost is one command in every other upgrade from 0.1.0. `metadata_from_before_there_were_witnesses_needs_an_operators_word_if_it_may_lack_a_node` has the case in which nothing names the spare. The script passes, and is deleted.

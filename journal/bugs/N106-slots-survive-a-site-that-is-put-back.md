@@ -48,3 +48,10 @@ A power cut makes one too. A consumer that skips ahead on its first return after
 `a_start_that_was_ahead_is_still_refused_once_the_volume_has_passed_it` in `crates/server/tests/server/slot_lifetimes.rs`,
 and `only_an_epoch_with_a_drawn_start_skips_positions` in `crates/protocol/src/history.rs`.
 `checks/known-bugs/N106-a-consumer-that-names-no-position-keeps-undone-commits.py` shows what is left, and is expected to fail.
+
+## Weighed again
+A new field no longer stops a supported node, once the cluster has wire version 13. So the cut that follows `overrule-archive` records that it has undone commits, and every slot from before it is lost.
+A slot stores the last such term when it is made, and is lost when the history has a later one. A word for an archive that could not be read marks nothing, since it says that the disks are the newest.
+
+With an archive, then, a site that is put back loses its slots, unless the undone commits had not reached the archive. Without one the proof above stands, and the script still fails.
+The test is `a_site_that_is_put_back_says_what_its_archive_has_and_opens_only_on_an_operators_word`, in `crates/ledgerline/tests/cluster/backups.rs`.

@@ -93,3 +93,12 @@ Clones are mended too: a name moves to another machine only by [`adopt`](../adop
 
 ## The verdict
 What remains is now [a stated limit](../stated-limits.md).
+
+## Weighed again
+A word for every new address would make a container's restart wait for an operator. But most machines can show that they are the same: by the firmware's id, which no clone has, by an id that an operator gave, or by the memo of the disk in their memory.
+So the cure is taken for the rest. A disk that starts at a new host, on a machine that shares only `/etc/machine-id` with the last and does not remember the disk, stops as a copied directory does, until `origin` is removed.
+That was the one way in which a clone of a whole machine passed with no setting at fault.
+
+The cost is that word after a reboot with a new address, where the firmware's id cannot be read and none is given. The rows for a new host in `each_start_gets_its_verdict_on_the_name` test the rule. No real second machine was tried.
+
+Still open are a clone that is given the same id or shows none, which is a container's ordinary restart, and an empty directory, which has no file to remove and would need a new field in the registration.

@@ -28,6 +28,9 @@ pub struct Slot {
     /// No stream has sent a position of a later term than this. Catalog 9 did not record it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_term: Option<Epoch>,
+    /// The last term that had undone commits when it was made. A later such term loses it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub made_after: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -253,6 +253,10 @@ pub trait Log: Send + Sync {
     fn may_have_gone_back(&self, _earlier: Epoch, _later: Epoch) -> bool {
         false
     }
+    /// The last term that is known to have opened without commits that had been acknowledged.
+    fn last_undoing(&self) -> Option<Epoch> {
+        None
+    }
 }
 
 /// What the volume tells the engine. Calls must not wait for I/O. They never overlap, except that

@@ -32,6 +32,9 @@ pub struct Cut {
     /// a commit, so only a condemned disk that has missed one may have had the last copy (R9).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub is_unproven: bool,
+    /// The archive had commits that the log up to `at` lacks, and an operator has given them up (R22).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub undoes_commits: bool,
     /// Its place among all the volume's cuts, from one. [`History::push`] sets it, but leaves it alone
     /// while no cut can have been forgotten.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]

@@ -105,6 +105,8 @@ enum Phase {
 pub struct Leader {
     /// How many cuts the history keeps.
     pub kept_cuts: usize,
+    /// Every node reads [`crate::history::Cut::undoes_commits`], which release 0.3.0 would refuse.
+    pub may_mark_undone: bool,
     /// The pages that the groups must hold for the commits that have waited to be ordered.
     wanted_capacity: u64,
     /// Exactly what the metadata store has, unless `proposed` has landed.
@@ -207,6 +209,7 @@ impl Leader {
         recovery.set_evidence(state.rebuilt_from.clone());
         let mut leader = Self {
             kept_cuts: KEPT_CUTS,
+            may_mark_undone: false,
             wanted_capacity: 0,
             phase: Phase::Recovering(Box::new(recovery)),
             roster: Roster::new(now, &state.marks),
@@ -265,8 +268,16 @@ impl Leader {
         }
     }
 
-    /// Names storage nodes that the layout may lack. Call it before any reply is handled.
-    pub fn expect_nodes<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
+    /// Names every storage node that the cluster can have had. Call it before any reply is handled.
+    pub fn list_all_nodes<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
+        if let Phase::Recovering(recovery) = &mut self.phase {
+            recovery.expect_nodes(names);
+            recovery.close_roll_call();
+        }
+    }
+
+    /// Names storage nodes that the layout may lack.
+    fn expect_nodes<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
         if let Phase::Recovering(recovery) = &mut self.phase {
             recovery.expect_nodes(names);
         }

@@ -337,7 +337,7 @@ pub enum Reason {
     ArchiveSilent,
     /// It still has not, and nothing else shows that the disks, which end at this cut, are not old copies.
     ArchiveUnknown(Lsn),
-    /// Release 0.1.0 wrote the metadata, and a node that has not reported may know that it is an old copy (R13).
+    /// Release 0.1.0 wrote the metadata, and a node that has not reported, or that nothing names, may know that it is an old copy (R13).
     UnwitnessedMetadata,
 }
 
@@ -417,7 +417,7 @@ impl fmt::Display for Blockage {
                 let names = self.nodes.join(" ");
                 return write!(
                     f,
-                    "release 0.1.0 wrote the metadata, so recovery waits for every storage node; if \
+                    "release 0.1.0 wrote the metadata, and nothing shows that it is current; if \
                      neither it nor any disk was restored from a copy, `ledgerline vouch {names}`"
                 );
             }

@@ -165,4 +165,8 @@ impl Log for PrivateLog {
     fn may_have_gone_back(&self, earlier: Epoch, later: Epoch) -> bool {
         self.inner.may_have_gone_back(earlier, later)
     }
+
+    fn last_undoing(&self) -> Option<Epoch> {
+        self.inner.last_undoing()
+    }
 }

@@ -115,6 +115,11 @@ pub fn revoke(disk: &dyn Disk, config: &Config, cluster: u64, id: NodeId) {
     LatestBoot::open(disk, config, cluster, id).write(REVOKED);
 }
 
+/// Whether disk `id` has run on this machine since that was last started.
+pub fn is_remembered(disk: &dyn Disk, config: &Config, cluster: u64, id: NodeId) -> bool {
+    LatestBoot::open(disk, config, cluster, id).read().is_some()
+}
+
 fn memo_name(identity: &Identity) -> String {
     format!("{:016x}-{:016x}", identity.cluster, identity.id.0)
 }

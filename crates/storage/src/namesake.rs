@@ -139,6 +139,10 @@ pub async fn await_adoption(host: &Host, store: &dyn meta::Store, key: &str, con
     }
 }
 
+pub fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
 /// Makes this folder the original.
 pub async fn note_folder(
     host: &Host,

@@ -198,7 +198,10 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
     if handed_over {
         driver.replica.succession.handle_hand_back();
     }
-    driver.leader.expect_nodes(&config.listed_storage);
+    if !config.listed_storage.is_empty() {
+        driver.leader.list_all_nodes(&config.listed_storage);
+    }
+    driver.leader.may_mark_undone = host.wire.is_at_least(13);
     driver.leader.kept_cuts = config.kept_cuts;
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());

@@ -68,7 +68,7 @@ pub struct Config {
     /// machine too small to be the writer.
     pub last_resort: bool,
     pub creation: Creation,
-    /// The names of the storage nodes in the cluster's file, if this node has one.
+    /// The names of all the storage nodes, if the cluster is on one machine. Any other cluster's file may lack some.
     pub listed_storage: Vec<String>,
     pub fan_out: FanOut,
     pub repair: RepairPolicy,

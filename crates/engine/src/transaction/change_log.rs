@@ -29,6 +29,11 @@ impl Transaction {
         self.writer.as_ref()?.log.cluster()
     }
 
+    /// On the writer, the last term that is known to have opened without commits that a consumer may have.
+    pub fn last_undoing(&self) -> Option<ledgerline_log::Epoch> {
+        self.writer.as_ref()?.log.last_undoing()
+    }
+
     /// How much more the change log may grow before [`Transaction::check_room`] refuses writes.
     pub fn room_for_growth(&self) -> u64 {
         self.writer.as_ref().map_or(u64::MAX, |writer| writer.log.room().for_growth)

@@ -263,7 +263,8 @@ pub async fn overrule_archive(observer: &Observer, at: Lsn) -> anyhow::Result<()
     }
     println!(
         "The volume will open without the commits that its disks lack. They stay in the archive's \
-         timeline {}, from which `ledgerline restore --volume` can bring them back.",
+         timeline {}, from which `ledgerline restore --volume` can bring them back. Its replication slots \
+         are lost, since their consumers may have those commits.",
         end.timeline
     );
     Ok(())

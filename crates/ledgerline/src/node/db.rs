@@ -511,6 +511,7 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
         },
         listed_storage: cluster
             .with_role(crate::config::Role::Storage)
+            .filter(|_| super::machine::holds_whole_cluster(cluster))
             .map(|node| node.name.clone())
             .collect(),
         fan_out: match cluster.fan_out {

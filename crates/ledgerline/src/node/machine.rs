@@ -13,11 +13,15 @@ const HARDWARE: &str = "/sys/class/dmi/id/product_uuid";
 const CREDENTIAL: &str = "product_uuid";
 const SYSTEM: &str = "/etc/machine-id";
 
+/// A cluster that reaches its own store over loopback takes the store wherever it is moved or copied.
+pub fn holds_whole_cluster(cluster: &Cluster) -> bool {
+    cluster.with_role(Role::Meta).any(|it| it.advertised().is_loopback())
+}
+
 pub fn id(cluster: &Cluster) -> MachineId {
     let given = std::env::var_os(VARIABLE).filter(|it| !it.is_empty());
     let given = given.map(|it| digest(it.as_encoded_bytes()));
-    // A cluster that reaches its own store over loopback takes the store wherever it is moved or copied.
-    if cluster.with_role(Role::Meta).any(|it| it.advertised().is_loopback()) {
+    if holds_whole_cluster(cluster) {
         return MachineId { given, ..MachineId::default() };
     }
     let credentials = std::env::var_os("CREDENTIALS_DIRECTORY").map(PathBuf::from);

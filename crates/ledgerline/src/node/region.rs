@@ -45,9 +45,9 @@ impl Surroundings for RealSurroundings {
             ledgerline_catalog::adopt_superuser(&engine, SUPERUSER, &password).await?;
             ledgerline_server::suspend_subscriptions(&engine).await?;
             match skip {
- Some(besides) => ledgerline_server::skip_sequences(&engine, besides).await,
- None => Ok(()),
-}
+                Some(besides) => ledgerline_server::skip_sequences(&engine, besides).await,
+                None => Ok(()),
+            }
         };
         Box::pin(async move { steps.await.map_err(|error| error.to_string()) })
     }

@@ -256,6 +256,12 @@ async fn a_site_that_is_put_back_says_what_its_archive_has_and_opens_only_on_an_
     let names = cluster.names(|_| true).await;
     let with_data = Vec::from_iter(names.iter().filter(|name| !name.starts_with("db-")));
     ask(&cluster.writer().await, "CREATE TABLE t AS SELECT 1 AS n").await;
+    let make_slot = async |name: &str| {
+        let make =
+            format!("SELECT 1 FROM pg_create_logical_replication_slot('{name}', 'test_decoding')");
+        ask(&cluster.writer().await, &make).await
+    };
+    make_slot("early").await;
     assert!(complaint(&mut cluster.command("overrule-archive 1/1")).await.contains("not waiting"));
     cluster.kill(&names).await;
     for name in &with_data {
@@ -287,6 +293,14 @@ async fn a_site_that_is_put_back_says_what_its_archive_has_and_opens_only_on_an_
     assert!(cluster.status().await.complaints().contains("The archive has commits up to"));
     cluster.run(&overrule).await;
     assert_eq!(ask(&cluster.writer().await, "TABLE t").await, "1");
+
+    // The consumer of a slot from before may have the commit that was undone.
+    make_slot("late").await;
+    cluster.run("down").await;
+    cluster.run("up --detach").await;
+    let lost =
+        "SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE wal_status = 'lost'";
+    assert_eq!(ask(&cluster.writer().await, lost).await, "early");
 
     let restored = cluster.annex(1).restore_from(&format!("--from {url} --volume {volume}")).await;
     assert_eq!(ask(&restored.writer().await, "TABLE t").await, "2");

@@ -217,6 +217,11 @@ impl Veto {
         now.since(*self.unlisted_since.get_or_insert(now)) < PATIENCE_AFTER_RESTARTS
     }
 
+    /// Whether the log up to `cut` lacks some of the archive's, whatever an operator has said.
+    pub fn is_ahead_of(&self, cut: &Tails, history: &History) -> bool {
+        self.newest.as_ref().is_some_and(|(_, manifest)| !holds(cut, history, manifest))
+    }
+
     /// Returns the archive's end, if the log up to `cut` lacks some of it and no operator accepts that.
     pub fn end_beyond(&self, cut: &Tails, history: &History) -> Option<ArchiveEnd> {
         let (timeline, manifest) = self.newest.as_ref()?;

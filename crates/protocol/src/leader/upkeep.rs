@@ -89,7 +89,17 @@ impl Leader {
                 let (epoch, nonce) = (self.state.epoch, self.state.leader.nonce);
                 let is_torn = recovery.is_torn();
                 let is_unproven = recovery.is_unproven();
-                let cut = Cut { epoch, at, nonce, digest, is_torn, is_unproven, number: 0 };
+                let undoes_commits = self.may_mark_undone && recovery.undoes_commits();
+                let cut = Cut {
+                    epoch,
+                    at,
+                    nonce,
+                    digest,
+                    is_torn,
+                    is_unproven,
+                    undoes_commits,
+                    number: 0,
+                };
                 history.push_keeping(cut, self.kept_cuts);
                 history.forget_old(self.cuts_to_keep(), []);
                 self.roster.start_vouching();

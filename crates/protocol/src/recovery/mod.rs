@@ -85,6 +85,8 @@ pub struct Recovery {
     is_torn: bool,
     /// The last cut that was found rests on disks that may be old copies.
     is_unproven: bool,
+    /// The last cut that was found lacks commits that the archive has.
+    undoes_commits: bool,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
     /// Set if release 0.1.0 wrote the metadata (R13).
@@ -105,6 +107,7 @@ impl Recovery {
             veto: Veto::new(is_orderly.then_some(now)),
             is_torn: false,
             is_unproven: false,
+            undoes_commits: false,
             evidence: None,
             roll_call: None,
         }
@@ -120,7 +123,7 @@ impl Recovery {
         self.recorded = durable;
     }
 
-    /// No cut is made until every storage node has answered, or an operator has vouched for those that do.
+    /// No cut is made until an operator has vouched for the storage nodes, or all of a closed roll call have answered.
     pub fn start_roll_call(&mut self) {
         self.roll_call = Some(RollCall::default());
     }
@@ -129,6 +132,13 @@ impl Recovery {
     pub fn expect_nodes<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.names.extend(names.into_iter().cloned());
+        }
+    }
+
+    /// Takes note that the roll call names every storage node that the cluster can have had.
+    pub fn close_roll_call(&mut self) {
+        if let Some(roll_call) = &mut self.roll_call {
+            roll_call.is_closed = true;
         }
     }
 
@@ -218,6 +228,11 @@ impl Recovery {
         self.is_unproven
     }
 
+    /// Whether [`Self::cut`] is known to lack commits, which an operator has given up.
+    pub fn undoes_commits(&self) -> bool {
+        self.undoes_commits
+    }
+
     /// Makes the cut once there are reports enough, or starts over if it is too low or cannot be copied.
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
         self.stall.advance(now);
@@ -267,6 +282,7 @@ impl Recovery {
                 if let Some(at) = torn_at {
                     tracing::error!(%at, "cutting from a torn durable point, on an operator's word");
                 }
+                self.undoes_commits = self.veto.is_ahead_of(&cut, facts.history);
                 self.is_torn = torn_at.is_some();
                 self.is_unproven = !has_proven_quorums(reports, facts);
                 tracing::debug!(cut = %cut.lsn, reports = reports.len(), "found the cut");

@@ -4,8 +4,9 @@
 //! that the metadata and the other three disks are then put back to older copies. All six voters of that
 //! metadata agree with it, and only the new nodes, which it does not name, have the later commits.
 //!
-//! So recovery waits for every storage node of which anything is known: those in the layout, those that have
-//! registered, and those in the cluster's file. While one has not reported, only `vouch` opens the volume.
+//! Nothing need name those nodes, since the cluster's file may have been restored too. So only `vouch` opens the volume.
+//! The exception is a cluster on one machine, which is restored whole or not at all. That opens once every storage node
+//! has reported: those in the layout, those that have registered, and those in its file.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,8 @@ use crate::NodeId;
 pub(super) struct RollCall {
     /// The storage nodes that have registered, or that the cluster's file lists.
     pub names: BTreeSet<String>,
+    /// The cluster can have no storage node but these.
+    pub is_closed: bool,
 }
 
 impl RollCall {
@@ -34,7 +37,8 @@ impl RollCall {
 
     fn is_complete(&self, reports: &Reports, Facts { layout, roster, .. }: Facts<'_>) -> bool {
         let in_layout = BTreeSet::from_iter(layout.nodes.values().map(|node| &node.name));
-        self.names.iter().all(|name| in_layout.contains(name))
+        self.is_closed
+            && self.names.iter().all(|name| in_layout.contains(name))
             && layout.nodes.keys().all(|&node| reports.contains_key(&node) || roster.is_lost(node))
     }
 }

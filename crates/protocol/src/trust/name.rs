@@ -84,6 +84,8 @@ pub struct Facts<'a> {
     pub namesakes: &'a [Namesake],
     /// If the disk was last known at another address: that address, and what its folder shows.
     pub moved: Option<(&'a str, &'a Folder)>,
+    /// That address is of another host, and this machine's memory does not show that the disk has run here.
+    pub is_on_new_host: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,7 +95,7 @@ pub enum Verdict<'a> {
     Running(&'a str),
     /// The name is bound to another machine, so the node waits for `adopt`.
     OtherMachine,
-    /// The folder is a copy of one that last ran at this address.
+    /// The folder is, or may be, a copy of one that last ran at this address.
     Copied(&'a str),
 }
 
@@ -106,8 +108,11 @@ pub fn judge(facts: Facts<'_>) -> Verdict<'_> {
         return Verdict::OtherMachine;
     }
     let is_adopted = facts.registered.is_some_and(Registration::is_just_adopted);
+    // A clone of a whole machine has its folder's fingerprint, and its installation's id too.
+    let may_be_clone = facts.is_on_new_host
+        && facts.registered.is_some_and(|entry| entry.machine.shares_only_an_image(facts.machine));
     match facts.moved {
-        Some((address, folder)) if !is_adopted && folder.may_have_an_original() => {
+        Some((address, folder)) if !is_adopted && folder.may_have_an_original(may_be_clone) => {
             Verdict::Copied(address)
         }
         _ => Verdict::Own,
@@ -122,6 +127,13 @@ impl MachineId {
         let found = [agree(self.hardware, other.hardware), agree(self.system, other.system)];
         let are_found_alike = found.contains(&Some(true)) && !found.contains(&Some(false));
         self == Self::default() || agree(self.given, other.given).unwrap_or(are_found_alike)
+    }
+
+    /// Whether all that the two are known to share is an id which a clone of the system's disk takes along.
+    fn shares_only_an_image(self, other: Self) -> bool {
+        self.system.and(other.system).is_some()
+            && self.hardware.and(other.hardware).is_none()
+            && self.given.and(other.given).is_none()
     }
 
     /// Adds the ids that the same machine showed `earlier` and does not show now.
@@ -167,14 +179,14 @@ impl Registration {
 
 impl Folder {
     /// Whether this is a copy that uses the same metadata store as the folder that it was made from.
-    fn may_have_an_original(&self) -> bool {
+    fn may_have_an_original(&self, may_be_clone: bool) -> bool {
         let Self { origin: Some(origin), before, now, .. } = self else { return false };
         let is_copy = match now.fingerprint {
             Some(fingerprint) if *origin != NO_FINGERPRINT => fingerprint != *origin,
             _ => differ(before.serial, now.serial),
         };
         let has_copied_store = now.own_store.is_some() && now.own_store != before.own_store;
-        (is_copy || self.is_journal_copied()) && !has_copied_store
+        (is_copy || may_be_clone || self.is_journal_copied()) && !has_copied_store
     }
 
     /// What to record as the origin at this start.

@@ -196,6 +196,7 @@ impl World {
                 digest: 0,
                 is_torn: false,
                 is_unproven: false,
+                undoes_commits: false,
                 number: 0,
             });
         }

@@ -55,6 +55,7 @@ struct NameCase {
     is_empty: bool,
     namesakes: Vec<Namesake>,
     has_moved: bool,
+    is_on_new_host: bool,
     folder: Folder,
 }
 
@@ -68,6 +69,7 @@ impl NameCase {
             is_empty: false,
             namesakes: Vec::new(),
             has_moved: false,
+            is_on_new_host: false,
             folder: Folder { origin: Some(1), before: now.clone(), now },
         }
     }
@@ -85,6 +87,10 @@ fn each_start_gets_its_verdict_on_the_name() {
     let without_origin: Change = |it| it.folder.origin = None;
     let with_its_store: Change = |it| it.folder.now.own_store = Some("new".into());
     let cloned: Change = |it| it.machine = machine([0, 2, 1]);
+    let new_host: Change = |it| (it.has_moved, it.is_on_new_host) = (true, true);
+    let no_firmware: Change = |it| it.machine.hardware = None;
+    let given: Change =
+        |it| (it.machine.given, it.registered.as_mut().unwrap().machine.given) = (Some(1), Some(1));
     let unregistered: Change = |it| it.registered = None;
     let unbound: Change = |it| it.registered = Some(registration());
     let applied: Change = |it| {
@@ -100,6 +106,11 @@ fn each_start_gets_its_verdict_on_the_name() {
     let table: [(&str, &[Change], _); _] = [
         ("a restart", &[], Own),
         ("a new address", &[moved], Own),
+        ("a new host, with the same firmware", &[new_host], Own),
+        ("a new host, with the same given id", &[new_host, no_firmware, given], Own),
+        ("a new port, or a machine that remembers the disk", &[moved, no_firmware], Own),
+        ("a new host, with only the same installation", &[new_host, no_firmware], Copied("old")),
+        ("the same on an operator's word", &[new_host, no_firmware, without_origin], Own),
         ("a new folder", &[copied], Own),
         ("both", &[moved, copied], Copied("old")),
         ("files copied into the old folder", &[moved, new_journal], Copied("old")),
@@ -128,6 +139,7 @@ fn each_start_gets_its_verdict_on_the_name() {
             machine: case.machine,
             registered: case.registered.as_ref(),
             is_empty: case.is_empty,
+            is_on_new_host: case.is_on_new_host,
             namesakes: &case.namesakes,
             moved: case.has_moved.then_some(("old", &case.folder)),
         };
@@ -159,6 +171,7 @@ fn second_cut() -> Cut {
         digest: 0,
         is_torn: false,
         is_unproven: false,
+        undoes_commits: false,
         number: 0,
     }
 }
@@ -177,6 +190,7 @@ impl DiskCase {
             digest: 0,
             is_torn: false,
             is_unproven: false,
+            undoes_commits: false,
             number: 0,
         });
         let mut volume = crate::lies::state();

@@ -196,10 +196,11 @@ fn leader_of_unwitnessed_metadata(entries: &BTreeMap<String, Registration>) -> L
 }
 
 #[test]
-fn metadata_from_before_there_were_witnesses_opens_unaided_once_every_node_answers() {
+fn metadata_from_before_there_were_witnesses_opens_unaided_on_one_machine_once_every_node_answers()
+{
     let entries = registrations(6);
     let mut leader = leader_of_unwitnessed_metadata(&entries);
-    leader.expect_nodes(entries.keys());
+    leader.list_all_nodes(entries.keys());
     for start in (0..5000).step_by(500) {
         hear(&mut leader, start, &[0, 1, 2, 3, 4], Generation::default());
     }
@@ -213,14 +214,15 @@ fn metadata_from_before_there_were_witnesses_opens_unaided_once_every_node_answe
 /// If all three that knew are restored with the metadata, every voter agrees with it. Only a node that it
 /// does not name has the later commits.
 #[test]
-fn metadata_from_before_there_were_witnesses_needs_an_operators_word_if_it_lacks_a_node() {
-    for is_registered in [false, true] {
+fn metadata_from_before_there_were_witnesses_needs_an_operators_word_if_it_may_lack_a_node() {
+    for named_by in ["a registration", "the file", "nothing"] {
         let mut entries = registrations(6);
         let mut leader = leader_of_unwitnessed_metadata(&entries);
-        if is_registered {
+        if named_by == "a registration" {
+            leader.list_all_nodes(entries.keys());
             leader.handle_registrations(registrations(7));
-        } else {
-            leader.expect_nodes(&["store-6".to_owned()]);
+        } else if named_by == "the file" {
+            leader.list_all_nodes(&["store-6".to_owned()]);
         }
         let answering = Vec::from_iter(0..6);
         let mut clock = (0..).step_by(500);

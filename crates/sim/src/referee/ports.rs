@@ -243,6 +243,10 @@ impl Log for WatchedLog {
     fn may_have_gone_back(&self, earlier: Epoch, later: Epoch) -> bool {
         self.inner.may_have_gone_back(earlier, later)
     }
+
+    fn last_undoing(&self) -> Option<Epoch> {
+        self.inner.last_undoing()
+    }
 }
 
 pub struct WatchedCompute {

@@ -188,6 +188,33 @@ fn a_disk_that_a_clone_has_stood_in_for_does_not_confirm_a_deposed_writer() {
     });
 }
 
+/// A limit of the failure model. With no clock to show the lapse, the writer sees only an ordinary restart on three copies.
+#[test]
+#[should_panic(expected = "the deposed writer serves old data")]
+fn a_disk_that_a_clone_has_stood_in_for_does_not_confirm_a_writer_whose_clocks_stood_still() {
+    play(nine_nodes, async |stage| {
+        let mut past = Past::cut_writer_off(stage, "b1 c1 c2 c3", "b2").await;
+        let ((original, _), suspended) = (past.disks.remove(0), stage.sim.now());
+        stage.referee().stopped_clocks.insert(past.deposed.id());
+        past.deposed.pause_with_clock();
+        original.kill();
+        let clone = copy_of(stage, &original);
+        stage.boot(&clone);
+        stage.wait(5 * SECOND).await;
+        admin::vouch(&*stage.bystander, "b2").await.unwrap();
+        past.commit_on_a_successor(stage).await;
+        stage.wait(20 * SECOND).await;
+        clone.power_off();
+        past.put_back(stage, "a1 a2 a3 b3").await;
+        stage.boot(&original);
+        stage.wait(SECOND).await;
+        past.deposed.jump_wall_clock(-((stage.sim.now() - suspended).as_micros() as i64));
+        past.deposed.resume();
+        stage.wait(SECOND).await;
+        past.expect_refusal(stage, Duration::ZERO).await;
+    });
+}
+
 #[test]
 fn two_old_disks_do_not_confirm_a_deposed_writer() {
     for delay in [0, 10] {

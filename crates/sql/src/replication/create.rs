@@ -59,6 +59,7 @@ impl Context {
             cluster: begin_aside(&node).cluster(),
             is_dropped: false,
             last_term: None,
+            made_after: begin_aside(&node).last_undoing(),
         };
         let hold = self.edit_slots(|cx, slots| add(cx, slots, slot)).await?;
 

@@ -62,15 +62,18 @@ impl Holders {
     }
 
     /// Reads the list, less the slots that have ended with their sessions.
-    fn decode(&self, stored: Option<&[u8]>, cluster: Option<u64>) -> Result<Vec<Slot>> {
+    fn decode(&self, stored: Option<&[u8]>, txn: &Transaction) -> Result<Vec<Slot>> {
         let mut slots: Vec<Slot> = stored.map_or(Ok(Vec::new()), decode)?;
         slots.iter_mut().for_each(Slot::move_to_fields);
         let lasts = |slot: &Slot| !slot.is_temporary && slot.state != SlotState::Creating;
         slots.retain(|slot| lasts(slot) || self.of(slot).is_some());
         // A restored slot's consumer may have commits that this volume lacks, and its position would
-        // not show that, since this volume's positions have leapt past it.
+        // not show that, since this volume's positions have leapt past it. The same holds after `overrule-archive`.
+        let (cluster, last_undoing) = (txn.cluster(), txn.last_undoing());
         for slot in &mut slots {
-            if slot.cluster.zip(cluster).is_some_and(|(then, now)| then != now) {
+            if slot.cluster.zip(cluster).is_some_and(|(then, now)| then != now)
+                || last_undoing > slot.made_after
+            {
                 slot.state = SlotState::Lost;
             }
         }
@@ -124,7 +127,7 @@ pub(super) fn require_whole(slot: &Slot) -> Result<()> {
         OBJECT_NOT_IN_PREREQUISITE_STATE,
         "cannot read from logical replication slot \"{name}\""
     )
-    .with_detail("This slot has been invalidated because it exceeded the maximum reserved size, or was restored from a backup.")
+    .with_detail("This slot has been invalidated because it exceeded the maximum reserved size, or the volume was restored to an earlier state.")
     .with_hint("Drop the slot, and start the consumer again from a new copy of the tables."))
 }
 
@@ -138,7 +141,7 @@ pub(super) async fn read(
     snapshot: &Snapshot,
 ) -> Result<Vec<Slot>> {
     let stored = txn.get(snapshot, TreeId::SLOTS, LIST_KEY).await.sql()?;
-    let mut slots = node.slot_holders.decode(stored.as_deref(), txn.cluster())?;
+    let mut slots = node.slot_holders.decode(stored.as_deref(), txn)?;
     // A node that serves an archive, or is in a standby region, has only the original's slots.
     if node.archive_superuser().is_some() {
         slots.iter_mut().for_each(|slot| slot.state = SlotState::Lost);
@@ -162,7 +165,7 @@ impl Locked {
         txn.insert(TreeId::SLOTS, LIST_KEY, &encode(&Vec::<Slot>::new())).await.sql()?;
         let stored = txn.lock_row(TreeId::SLOTS, LIST_KEY, RowLock::NoKeyUpdate, Wait::Block);
         let stored = stored.await.sql()?;
-        let slots = node.slot_holders.decode(stored.as_deref(), txn.cluster())?;
+        let slots = node.slot_holders.decode(stored.as_deref(), txn)?;
         Ok(Locked { slots, stored: stored.unwrap_or_default().to_vec() })
     }
 

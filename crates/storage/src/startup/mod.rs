@@ -66,7 +66,7 @@ pub enum StartError {
     )]
     Namesake { name: String, address: String },
     #[error(
-        "the data folder is a copy, and {name} last ran at {address}; if it has moved here for \
+        "the data folder is a copy, or its machine may be a clone, and {name} last ran at {address}; if it has moved here for \
          good, remove the file `{ORIGIN}` from the folder, and otherwise see \"Copying a cluster\" \
          in docs/operate/disks-and-machines.md"
     )]
@@ -280,7 +280,13 @@ impl Process {
                 Some(id) => known.describe_move(&**disk, config, id).await?,
                 None => None,
             };
+            let is_on_new_host =
+                moved_disk.zip(moved.as_ref()).is_some_and(|(id, (address, _))| {
+                    namesake::host_of(address) != namesake::host_of(&config.advertise)
+                        && !crate::local_mark::is_remembered(&**disk, config, cluster, id)
+                });
             let facts = name::Facts {
+                is_on_new_host,
                 machine: config.machine,
                 registered: registered.as_ref(),
                 is_empty: identity.is_none(),

@@ -109,4 +109,8 @@ impl Log for Appender {
         let mut unproven = self.history.cuts().iter().filter(|cut| cut.is_unproven);
         unproven.any(|cut| earlier < cut.epoch && cut.epoch <= later)
     }
+
+    fn last_undoing(&self) -> Option<Epoch> {
+        self.history.cuts().iter().rfind(|cut| cut.undoes_commits).map(|cut| cut.epoch)
+    }
 }
