@@ -18,7 +18,7 @@ So two standbys could both act on their own claims ([K202](bugs/K202-two-standby
 
 The chain gave one thing that was not planned. A promoted region can keep reading it, so `--force` elsewhere now stops that region, where before nothing did.
 It looks once a second. After its whole region has been down it also looks before it opens, for 3 s at most. An ordinary failover does not wait, since the old archive may be gone for good.
-A region that was stopped so, and is forced in turn, finds its promotion in its own archive and adds to the same chain. Regions that have no source in common, as after two moves, still do not see each other.
+A region that was stopped so, and is forced in turn, finds its promotion in its own archive and adds to the same chain. Regions that had no source in common, as after two moves, still did not see each other, until each kept [its lineage](a-regions-lineage.md).
 
 ## A source that resumes without its archive
 The record cannot settle this, and it is the very case of W11202: the bucket went down with the standby.

@@ -94,7 +94,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1601: acknowledged nodes went on waiting when the right metadata was back](W1601-acknowledged-nodes-waited-though-the-store-was-back.md) | Mended |
 | [W1602: `status` doubted a certain loss, and promised that no disk would be erased](W1602-status-doubted-a-certain-loss.md) | Mended |
 | [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | **Partly open** |
-| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | **Partly open** |
+| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | Mended |
 | [N126: Metadata newer than the disks makes nodes erase their disks](N126-newer-metadata-erases-disks.md) | Mended |
 | [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | Mended |
 
@@ -824,7 +824,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [L20: a slow consumer that reads and confirms all the time is cut off after a minute, and its slot does not move](L20-slow-consumer-is-cut-off-and-its-slot-never-moves.md) | Mended |
 | [L21: the way back stops at the first update of a keyless table with a `json` column](L21-way-back-stops-at-a-keyless-table-with-json.md) | Mended |
 | [L22: following "Run any on Ledgerline first" for a dropped column stops the import](L22-dropping-a-column-on-ledgerline-first-stops-an-import.md) | Mended |
-| [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | Fixed, for consumers that name a position |
+| [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | **Partly open** |
 | [N118: A PostgreSQL subscriber is stuck for good if the writer fails as a first copy ends](N118-a-lost-reply-stops-a-subscriber-for-good.md) | Mended |
 | [N130: Writes to the source after `import --finish` are lost unseen](N130-a-write-to-the-source-is-lost-after-the-move.md) | Mended |
 | [N131: The way back does not carry sequences or transaction ids](N131-the-way-back-leaves-sequences-behind.md) | Mended |
@@ -1074,7 +1074,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W8350: any role could end another's session by a revocation](W8350-any-role-ends-a-session-by-a-revocation.md) | Mended |
 | [W8302: an upsert takes a row that a plain view hides](W8302-an-upsert-takes-a-row-that-a-plain-view-hides.md) | Mended |
 | [W3904: a `NOINHERIT` owner inherits `pg_database_owner`](W3904-a-noinherit-owner-inherits-pg-database-owner.md) | Mended |
-| [K224: A node that restarts without its list of revocations, or on an older one, admits revoked keys](K224-a-revoked-key-gets-into-a-restarted-node.md) | **Open** |
+| [K224: A node that restarts without its list of revocations, or on an older one, admits revoked keys](K224-a-revoked-key-gets-into-a-restarted-node.md) | Mended |
 | [K225: By default all machines share one key, which never expires and gives the whole volume](K225-all-machines-share-one-key.md) | **Open** |
 | [K227: The log showed part of a string](K227-the-log-showed-part-of-a-string.md) | Mended |
 | [K229: any role could hold up another's removal](K229-any-role-could-hold-up-anothers-removal.md) | Mended |
@@ -1125,7 +1125,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [O112: no alert fires for a storage node that waits for `adopt`](O112-no-alert-for-a-node-that-waits-for-adopt.md) | Mended |
 | [W1204: the console shows moved and removed nodes as down, and a healthy cluster as unavailable](W1204-console-shows-moved-and-removed-nodes-as-down.md) | Mended |
 | [W4013: status denies that an empty folder ends the wait](W4013-status-denies-that-an-empty-folder-ends-the-wait.md) | Mended |
-| [K206: `declare-lost --config` takes a paused node whose queue of connections is full for a dead one](K206-declare-lost-accepts-a-paused-node.md) | **Open** |
+| [K206: `declare-lost --config` takes a paused node whose queue of connections is full for a dead one](K206-declare-lost-accepts-a-paused-node.md) | Mended |
 | [K257: A console token with `+`, `/` or `=` cannot log in from the page](K257-a-base64-console-token-cannot-log-in.md) | **Open** |
 | [W11610: With the shipped `haproxy.cfg`, every application's machine sends all its reads to the same replica](W11610-every-machines-haproxy-picks-the-same-replica.md) | **Open** |
 | [W11613: With Debian's usual `/etc/hosts`, the shipped PgBouncer file never reaches the shipped HAProxy](W11613-the-shipped-pgbouncer-cannot-reach-the-shipped-haproxy.md) | **Open** |
@@ -1255,7 +1255,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W11203: a restore to a time lacks commits, if the cluster was a standby then](W11203-a-restore-to-a-time-lacks-commits-after-a-move-back.md) | Mended |
 | [W11204: an old region whose metadata was rebuilt writes beside its successor](W11204-a-region-with-rebuilt-metadata-writes-beside-its-successor.md) | Mended |
 | [W11205: a forced resumption repeats the ids of the region that was lost](W11205-a-forced-resumption-repeats-the-lost-regions-ids.md) | **Partly open** |
-| [W11206: an old region that took no further commit cannot rejoin](W11206-an-idle-old-region-cannot-rejoin.md) | **Partly open** |
+| [W11206: an old region that took no further commit cannot rejoin](W11206-an-idle-old-region-cannot-rejoin.md) | Mended |
 | [W11207: a gateway reads from a stopped region as a node starts](W11207-a-gateway-reads-from-a-stopped-region-as-a-node-starts.md) | Mended |
 | [W11208: `rejoin` waits for ever once the successor has moved on](W11208-rejoin-waits-for-ever-once-the-successor-has-stopped.md) | Mended |
 | [W11608: the feed needs rights that the manual did not give](W11608-the-feed-needs-rights-that-the-manual-does-not-give.md) | Mended |
@@ -1265,9 +1265,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13205: the old region writes until its whole backlog is archived](W13205-the-old-region-writes-until-its-whole-backlog-is-archived.md) | Mended |
 | [W13700: an upgraded replica of a standby refuses reads of an idle source](W13700-an-upgraded-replica-of-a-standby-refuses-reads-of-an-idle-source.md) | Mended |
 | [W13701: a forced source on a new timeline never stops its successor](W13701-a-forced-source-on-a-new-timeline-never-stops-its-successor.md) | Mended |
-| [W13702: an upgraded standby takes over beside a resumed source of 0.3.0](W13702-an-upgraded-standby-takes-over-beside-a-resumed-source-of-0.3.0.md) | **Partly open** |
+| [W13702: an upgraded standby takes over beside a resumed source of 0.3.0](W13702-an-upgraded-standby-takes-over-beside-a-resumed-source-of-0.3.0.md) | Mended |
 | [W13703: a source with an emptied bucket is never told of its successor](W13703-a-source-with-an-emptied-bucket-is-never-told-of-its-successor.md) | Mended |
-| [W13704: forcing a successor that was replaced leaves two writers](W13704-forcing-a-replaced-successor-leaves-two-writers.md) | **Partly open** |
+| [W13704: forcing a successor that was replaced leaves two writers](W13704-forcing-a-replaced-successor-leaves-two-writers.md) | Mended |
 | [W13705: over a slow store, a planned move never ends](W13705-over-a-slow-store-a-planned-move-never-ends.md) | Mended |
 
 ## Grouped calls

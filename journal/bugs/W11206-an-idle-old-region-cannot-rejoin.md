@@ -9,7 +9,9 @@ A writer that drains gives its sequences' unused values back, in one more batch.
 ## Fix
 A writer that stops for a region which has already taken over gives nothing back. It still does in a planned move, where the successor gets that batch.
 
-Any other batch still parts the histories, such as that of a switchover in the old region after the takeover. Undoing those would need the old pages, and was not tried.
+That left the batch of a switchover or a clean restart after the takeover. Undoing it needs the old pages, and the region's own archive has them. So `rejoin` reads the log from the successor's last batch to the stop.
+If that changed nothing but pages of counters, it logs those pages as they were, in the batch with which it begins to follow (`region/src/rewinding.rs`). Any other page refuses, as before, and so does an archive that cannot be read.
+`status` still counts such batches as commits that are only here.
 
 ## Test
-`an_old_region_that_took_no_further_commit_rejoins_although_it_had_drawn_values`, in `crates/sim/tests/regions/times.rs`.
+`an_old_region_that_took_no_further_commit_rejoins_although_it_had_drawn_values` and `an_old_region_whose_writer_gave_values_back_after_the_takeover_rejoins`, in `crates/sim/tests/regions/times.rs`.

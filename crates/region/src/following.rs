@@ -130,8 +130,7 @@ impl Leader {
             source_ran_at: None,
         };
         let (reached, attempt) = (Mutex::new(reached), Mutex::default());
-        let follower =
-            Follower { leader: self, reached, attempt, request_times: Mutex::default() };
+        let follower = Follower { leader: self, reached, attempt, request_times: Mutex::default() };
         let is_lossless = loop {
             // Each of these may be dropped wherever it waits, as a batch and its position are noted in one step.
             let (manner, reply) = tokio::select! {
@@ -153,8 +152,11 @@ impl Leader {
             }
         };
         self.set_problem(None);
-        let Reached { upstream, own, .. } = follower.reached.into_inner();
+        let Reached { upstream, own, dated, .. } = follower.reached.into_inner();
         *standing = own;
+        if upstream.as_of.is_none() {
+            standing.lineage.parted_at = Some(dated);
+        }
         tracing::info!("promoted at LSN {} of the source", upstream.position.lsn);
         Ok(Promotion { upstream, at: self.with_term(|term| term.next)?, is_lossless })
     }
@@ -309,7 +311,9 @@ impl Follower<'_> {
             // These pages are each volume's own.
             match record? {
                 Record { page: CLOCK_PAGE, change } => clock = time_in(change)?,
-                record @ Record { page: STANDING_PAGE | LINEAGE_PAGE, .. } => of_standing.push(record),
+                record @ Record { page: STANDING_PAGE | LINEAGE_PAGE, .. } => {
+                    of_standing.push(record)
+                }
                 record => records.push(record),
             }
         }

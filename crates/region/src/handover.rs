@@ -136,6 +136,7 @@ mod tests {
         let (east, north, kept) = (taken(1), taken(2), Handover::Kept { after: Lsn(6) });
         assert_eq!(margins(Some((1, Lsn(5))), &[east, east]), 1);
         assert_eq!(margins(Some((2, Lsn(5))), &[east, north]), 2);
+        assert_eq!(margins(Some((2, Lsn(5))), &[east, east, north]), 3);
         assert_eq!(margins(None, &[]), 2);
         assert_eq!(margins(None, &[east, north, kept]), 3);
         assert_eq!(margins(Some((1, Lsn(5))), &[kept, east]), 3);

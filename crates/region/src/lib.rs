@@ -18,6 +18,7 @@ mod promoting;
 mod reigning;
 mod rejoining;
 mod replica_lag;
+mod rewinding;
 mod standing;
 mod switch;
 mod term;

@@ -26,7 +26,7 @@ const MOST_BYTES: usize = 7000;
 pub struct Lineage {
     /// Oldest first, with one for each cluster, but none for the volume's own, or for the source that its duty names.
     pub predecessors: Vec<Predecessor>,
-    /// For the last forced resumption: the time from which another region may have gone on from the same history.
+    /// The time from which a rival may have gone on from the same history, for a resumption or a takeover without `as_of`.
     pub parted_at: Option<i64>,
 }
 
@@ -165,13 +165,15 @@ mod tests {
         let mut lineage = Lineage::default();
         for cluster in 1..=20 {
             let volume = format!("{cluster:x}-1");
-            let source = Source { url: "x".repeat(crate::MOST_SOURCE_BYTES), key_file: None, volume };
+            let source =
+                Source { url: "x".repeat(crate::MOST_SOURCE_BYTES), key_file: None, volume };
             lineage.put(Predecessor { source, takeover: None, as_of: None });
         }
         assert_eq!(lineage.predecessors.last().unwrap().source.cluster(), 20);
         let standing = Standing { lineage, ..Standing::ordinary(99) };
         let changes = standing.to_changes();
-        let records = changes.iter().map(|(page, change)| ledgerline_log::Record { page: *page, change });
+        let records =
+            changes.iter().map(|(page, change)| ledgerline_log::Record { page: *page, change });
         assert_eq!(Standing::of_records(&Vec::from_iter(records)), Some(Ok(Some(standing))));
     }
 }

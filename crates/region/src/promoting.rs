@@ -252,11 +252,7 @@ impl Follower<'_> {
             if host.now().since(advanced_at.max(from)) > self.paced(STORE_PATIENCE) {
                 let why = "the standby has yet to read to the end of the source's archive; if that is \
                            lost, add --force";
-                return if manner.is_forced() {
-                    Ok(())
-                } else {
-                    Err(Answer::Wait(why.into()))
-                };
+                return if manner.is_forced() { Ok(()) } else { Err(Answer::Wait(why.into())) };
             }
             host.sleep(ORDER_POLL).await;
         }

@@ -165,18 +165,20 @@ impl Leader {
                 // It allows for a source that has resumed, and so for one other standby.
                 None => margins(None, &[]) + 1,
             };
-            Some((count, predecessor.as_of.filter(|_| count > 1)))
+            Some((count, predecessor.as_of.or(standing.lineage.parted_at).filter(|_| count > 1)))
         };
         let as_source = async {
             if promotion.is_some() {
                 return None;
             }
             let decided = read(self.own_chain()).await;
-            let had_rival = decided.as_ref().is_none_or(|it| it.iter().any(|it| it.successor().is_some()));
+            let had_rival =
+                decided.as_ref().is_none_or(|it| it.iter().any(|it| it.successor().is_some()));
             let count = margins(None, &decided.unwrap_or_default());
             Some((count, standing.lineage.parted_at.filter(|_| had_rival)))
         };
-        let (others, own) = join(join_all(standing.predecessors().into_iter().map(as_standby)), as_source).await;
+        let (others, own) =
+            join(join_all(standing.predecessors().into_iter().map(as_standby)), as_source).await;
         let all = Vec::from_iter(others.into_iter().flatten().chain(own));
         let parted_at = all.iter().filter_map(|&(_, time)| time).min();
         Skip {
@@ -185,11 +187,30 @@ impl Leader {
         }
     }
 
+    /// Repeats the takeover's record for each margin that a failover may make this region skip again, so that a rival counts it.
+    pub async fn record_repeated_skip(&self, promotion: &Promotion, margins: usize) {
+        let own = Handover::Taken(promotion.upstream.takeover(self.cluster));
+        let record = async {
+            let mut chain = self.chain_of(&promotion.upstream.source).ok()?;
+            for _ in 0..margins {
+                let seen =
+                    chain.read().await.ok().filter(|seen| seen.decided.last() == Some(&own))?;
+                seen.decide(own).await.ok()?;
+            }
+            Some(())
+        };
+        self.switch.host.timeout(COUNT_PATIENCE, record).await;
+    }
+
     /// Takes over anew from each predecessor in whose archive this region has been replaced, and says whether there was one.
     ///
     /// An archive that cannot be reached is left as it is, and the region stops if that later shows a rival.
     /// With `has_rival` it is known that one does, so this refuses unless it has made a record, or has read them all.
-    pub async fn renew_titles(&self, standing: &mut Standing, has_rival: bool) -> Result<bool, Answer> {
+    pub async fn renew_titles(
+        &self,
+        standing: &mut Standing,
+        has_rival: bool,
+    ) -> Result<bool, Answer> {
         let position = self.switch.engine.position();
         let renew = async |predecessor: &mut Predecessor| {
             let mut renewed = predecessor.clone();
@@ -200,7 +221,8 @@ impl Leader {
                     if let Ok((title, seen)) = watch.look().await {
                         if !matches!(title, Title::Lost(_)) {
                             return Some(false);
-                        } else if seen.decide(Handover::Taken(renewed.takeover?)).await == Ok(true) {
+                        } else if seen.decide(Handover::Taken(renewed.takeover?)).await == Ok(true)
+                        {
                             return Some(true);
                         }
                     }
@@ -224,7 +246,12 @@ impl Leader {
     }
 
     /// Calls the handover off, for a stopped volume that is forced to write again.
-    pub async fn call_off(&self, standing: &mut Standing, stop: Stop, manner: Manner) -> Result<(), Answer> {
+    pub async fn call_off(
+        &self,
+        standing: &mut Standing,
+        stop: Stop,
+        manner: Manner,
+    ) -> Result<(), Answer> {
         let position = self.switch.engine.position();
         let host = &self.switch.host;
         let record = async {
@@ -241,8 +268,10 @@ impl Leader {
         };
         let began = host.now();
         let must_fence = manner == Manner::Forced;
-        let has_taken_over = |claim: &Successor| claim.covers(stop.successor) && claim.taken.is_some();
-        let is_succeeded = || self.switch.volume.successors().iter().chain([&stop.successor]).any(has_taken_over);
+        let has_taken_over =
+            |claim: &Successor| claim.covers(stop.successor) && claim.taken.is_some();
+        let is_succeeded =
+            || self.switch.volume.successors().iter().chain([&stop.successor]).any(has_taken_over);
         let before = match host.timeout(OUTWAIT, record).await {
             Some((before, true)) => Some(before),
             Some((_, false)) => {
@@ -251,7 +280,9 @@ impl Leader {
                         .into(),
                 ));
             }
-            None if must_fence && !stop.successor.is_outsider() && is_succeeded() => return Err(unfenced()),
+            None if must_fence && !stop.successor.is_outsider() && is_succeeded() => {
+                return Err(unfenced());
+            }
             None => {
                 tracing::warn!("the archive cannot be told yet that this region takes commits");
                 None

@@ -7,6 +7,7 @@ use tokio::sync::mpsc;
 
 use crate::orders::Request;
 use crate::past::last_promotion;
+use crate::rewinding::Rewind;
 use crate::term::Leader;
 use crate::{Answer, MOST_SOURCE_BYTES, Order, Promotion, Source, Standing, Stop, Upstream};
 
@@ -16,14 +17,6 @@ fn refuse(error: Error) -> Answer {
 
 fn wait(error: Error) -> Answer {
     Answer::Wait(error.to_string())
-}
-
-fn parted(taken: Lsn, stop: Stop) -> Answer {
-    Answer::Refused(format!(
-        "the histories have parted: the successor has this log up to LSN {taken}, and here it goes on \
-         to {}. This region has stopped. Save what only it has, and then restore a new standby",
-        stop.last
-    ))
 }
 
 fn changing() -> Answer {
@@ -69,12 +62,12 @@ impl Leader {
         Err(answer)
     }
 
-    /// Returns the successor's volume, and its promotion.
+    /// Returns the successor's volume, its promotion, and what makes this volume's pages those of that moment.
     pub async fn find_successor(
         &self,
         stop: Stop,
         source: Source,
-    ) -> Result<(Source, Promotion), Answer> {
+    ) -> Result<(Source, Promotion, Rewind), Answer> {
         if stop.successor.is_outsider() {
             return Err(Answer::Refused(format!(
                 "the histories have parted: cluster {:016x} was forced to take commits without those \
@@ -83,8 +76,8 @@ impl Leader {
             )));
         }
         // A region that was forced over this one may never have followed it, and then has no promotion to show.
-        if let Some(taken) = stop.successor.taken.filter(|&taken| taken < stop.last) {
-            return Err(parted(taken, stop));
+        if let Some(taken) = stop.successor.taken {
+            self.rewind_to(taken, stop).await?;
         }
         // The successor's records assume whole pages, which a clone's storage does not have.
         let at = self.switch.state.lock().point.clone().ok_or_else(changing)?;
@@ -107,16 +100,12 @@ impl Leader {
                     .into(),
             ));
         };
-        // No batch after the last commit changes anything but the standing.
-        let (taken, at) = (promotion.upstream.position.lsn, promotion.at);
-        let is_own = taken <= self.switch.engine.position() && !self.log.is_annulled(taken);
-        if taken < stop.last || !is_own {
-            return Err(parted(taken, stop));
-        }
+        let (rewind, at) =
+            (self.rewind_to(promotion.upstream.position.lsn, stop).await?, promotion.at);
         // The hold comes first, so that what is found is still there when it is read.
         archive.hold(at).await.ok();
         archive.check_log_after(Position { lsn: at, lineage: None }).await.map_err(refuse)?;
-        Ok((Source { volume: id.to_string(), ..source }, promotion))
+        Ok((Source { volume: id.to_string(), ..source }, promotion, rewind))
     }
 
     async fn list(&self, source: &Source) -> Result<(Location, Vec<VolumeId>), Answer> {

@@ -149,7 +149,12 @@ impl Upstream {
 impl Standing {
     /// Returns what holds for a volume without a record.
     pub fn ordinary(cluster: u64) -> Self {
-        Self { cluster, duty: Duty::Writes(None), answered: Vec::new(), lineage: Lineage::default() }
+        Self {
+            cluster,
+            duty: Duty::Writes(None),
+            answered: Vec::new(),
+            lineage: Lineage::default(),
+        }
     }
 
     /// Returns the changes that set the pages to this record, whatever they held.

@@ -174,8 +174,10 @@ impl Switch {
         }
         // The node learns here too whether the volume is a clone, so that no failover has to.
         let pages = &self.pages.inner;
-        let reads =
-            try_join(pages.stored().read(STANDING_PAGE, at.clone()), pages.inherited_upto(at.clone()));
+        let reads = try_join(
+            pages.stored().read(STANDING_PAGE, at.clone()),
+            pages.inherited_upto(at.clone()),
+        );
         match Standing::of_page(&reads.await.ok()?.0) {
             Ok(Some(standing)) => {
                 let page = pages.stored().read(LINEAGE_PAGE, at).await.ok()?;

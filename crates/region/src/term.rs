@@ -25,9 +25,7 @@ use crate::orders::Request;
 use crate::ports::{PrivateLog, Relay};
 use crate::reigning::Skip;
 use crate::switch::{State, Switch, Term};
-use crate::{
-    Answer, Duty, Order, Promotion, Source, Standing, Stop, Upstream,
-};
+use crate::{Answer, Duty, Order, Promotion, Source, Standing, Stop, Upstream};
 
 /// A writer looks this often whether its storage nodes have found a claim.
 const WATCH_EVERY: Duration = Duration::from_millis(20);
@@ -90,6 +88,7 @@ impl Leader {
         mut has_led: bool,
     ) -> Result<(), Ended> {
         let mut standing = self.first_standing(has_led).await?;
+        let mut is_inherited = true;
         loop {
             let duty = match standing.duty.clone() {
                 Duty::Writes(promotion) => {
@@ -107,12 +106,17 @@ impl Leader {
                     Duty::Promotes(Some(promotion))
                 }
                 Duty::Promotes(promotion) => {
-                    self.prepare(self.plan_skip(&standing, promotion.as_ref()).await).await?;
+                    let skip = self.plan_skip(&standing, promotion.as_ref()).await;
+                    if is_inherited && let Some(promotion) = &promotion {
+                        self.record_repeated_skip(promotion, skip.margins).await;
+                    }
+                    self.prepare(skip).await?;
                     Duty::Writes(promotion)
                 }
                 Duty::Stopped(stop) => self.stand_by(&mut standing, stop, &mut orders).await?,
             };
             standing.assume(duty);
+            is_inherited = false;
             self.record(&standing).await?;
             // A batch that is durable confirms the epoch, for the reads that a writer made before it stopped.
             self.with_term(|_| self.switch.engine.settle_last_reads(true))?;
@@ -349,13 +353,18 @@ impl Leader {
                 Order::Rejoin { url, key_file } => {
                     let source = Source { url, key_file, volume: String::new() };
                     match self.find_successor(stop, source).await {
-                        Ok((source, Promotion { upstream, at, .. })) => {
+                        Ok((source, Promotion { upstream, at, .. }, rewind)) => {
                             standing.answer([upstream.takeover(stop.successor.cluster)]);
                             let as_of = upstream.as_of;
-                            return Ok(Duty::Follows(Upstream {
-                                as_of,
-                                ..self.upstream(source, at)?
-                            }));
+                            let duty =
+                                Duty::Follows(Upstream { as_of, ..self.upstream(source, at)? });
+                            if !rewind.is_empty() {
+                                standing.assume(duty.clone());
+                                let records =
+                                    rewind.iter().map(|(&page, change)| Record { page, change });
+                                self.append(records.collect(), standing, self.last_date().await?)?;
+                            }
+                            return Ok(duty);
                         }
                         Err(answer) => answer,
                     }

@@ -21,6 +21,10 @@ enum Mutant {
 #[derive(Clone, Copy)]
 struct Scope {
     orders: u8,
+    /// Operators may also accept a loss, and force a region that reaches no archive.
+    has_disasters: bool,
+    /// An order may come before the regions have acted on the last, as when one of them is down or slow.
+    may_overlap: bool,
     /// Region 0 runs release 0.3.0, which makes no handovers, and whose answer to a request settles a takeover too.
     has_old_source: bool,
     mutant: Option<Mutant>,
@@ -42,7 +46,7 @@ struct World {
     regions: Vec<Region>,
     orders: u8,
     has_lost_commits: bool,
-    has_gone_blind: bool,
+    has_overlap: bool,
     /// The last order has made this region write, and it must go on doing so.
     chosen: Option<usize>,
     planned_moves: u8,
@@ -150,9 +154,11 @@ impl Scope {
         let (upstream, cluster) = (world.regions[at].upstream()?, at as u64);
         let source = upstream.source.cluster() as usize;
         let theirs = &world.regions[source];
-        let is_lossless = upstream.is_handed_to(cluster) && upstream.position.lsn == theirs.position;
+        let is_lossless =
+            upstream.is_handed_to(cluster) && upstream.position.lsn == theirs.position;
         let inherited = &world.regions[at].standing.lineage.predecessors;
-        let is_replaced = inherited.iter().any(|it| matches!(self.title(world, it), Title::Lost(_)));
+        let is_replaced =
+            inherited.iter().any(|it| matches!(self.title(world, it), Title::Lost(_)));
         if upstream.objection(cluster, manner, &theirs.decided).is_some()
             || manner == Manner::Planned && !is_lossless
             || is_replaced && !manner.is_forced()
@@ -194,36 +200,47 @@ impl Scope {
                 self.stop(region, region.standing.unanswered(&region.seen())?);
             }
             Step::Watch(at, which) => {
-                let region = Some(&world.regions[at]).filter(|it| it.writes() && !self.is_old(at))?;
+                let region =
+                    Some(&world.regions[at]).filter(|it| it.writes() && !self.is_old(at))?;
                 let predecessor = region.standing.predecessors().into_iter().nth(which)?;
                 let (title, takeover) = (self.title(world, &predecessor), predecessor.takeover?);
                 let theirs = &mut world.regions[predecessor.source.cluster() as usize];
                 match title {
                     Title::Holds => theirs.leave_claim(takeover),
                     Title::Unrecorded => theirs.decided.push(Handover::Taken(takeover)),
-                    Title::Lost(rival) => self.stop(&mut world.regions[at], Successor::outsider(rival)),
+                    Title::Lost(rival) => {
+                        self.stop(&mut world.regions[at], Successor::outsider(rival))
+                    }
                 }
             }
             Step::RecordReturn(at) => {
-                let region = Some(&mut world.regions[at]).filter(|it| it.writes() && !self.is_old(at))?;
-                region.decided.push(region.standing.owed(region.position, region.decided.last().copied())?);
+                let region =
+                    Some(&mut world.regions[at]).filter(|it| it.writes() && !self.is_old(at))?;
+                region
+                    .decided
+                    .push(region.standing.owed(region.position, region.decided.last().copied())?);
             }
             Step::Rejoin(at) => {
                 let Duty::Stopped(stop) = world.regions[at].standing.duty else { return None };
                 let successor = stop.successor.cluster as usize;
-                let Promotion { upstream: theirs, at: from, .. } = world.regions[successor].promotion.clone()?;
+                let Promotion { upstream: theirs, at: from, .. } =
+                    world.regions[successor].promotion.clone()?;
                 let is_same_history = theirs.source.cluster() == at as u64
                     && theirs.since == stop.successor.since
                     && theirs.position.lsn >= stop.last;
                 // An old region is upgraded before it rejoins.
-                let region = Some(&mut world.regions[at]).filter(|_| is_same_history && !self.is_old(at))?;
+                let region =
+                    Some(&mut world.regions[at]).filter(|_| is_same_history && !self.is_old(at))?;
                 region.standing.answer([theirs.takeover(successor as u64)]);
                 region.log(Duty::Follows(upstream(successor, region.position.next(), from)));
             }
             Step::Ask(at) => {
                 let upstream = world.regions[at].upstream()?;
                 let theirs = &mut world.regions[upstream.source.cluster() as usize];
-                upstream.objection(at as u64, Manner::Planned, &theirs.decided).is_none().then_some(())?;
+                upstream
+                    .objection(at as u64, Manner::Planned, &theirs.decided)
+                    .is_none()
+                    .then_some(())?;
                 theirs.leave_claim(upstream.claim(at as u64));
                 world.chosen = None;
             }
@@ -248,7 +265,9 @@ impl Scope {
 
     /// Returns the steps that regions which take commits take by themselves, while they reach the archives.
     fn fencing_steps() -> impl Iterator<Item = Step> {
-        (0..3).flat_map(|at| [Step::Stop(at), Step::RecordReturn(at), Step::Watch(at, 0), Step::Watch(at, 1)])
+        (0..3).flat_map(|at| {
+            [Step::Stop(at), Step::RecordReturn(at), Step::Watch(at, 0), Step::Watch(at, 1)]
+        })
     }
 
     fn is_settled(&self, world: &World) -> bool {
@@ -273,7 +292,8 @@ impl Model for Scope {
             for (cluster, source) in [None, Some(0), Some(thirds_source)].into_iter().enumerate() {
                 let mut standing = Standing::ordinary(cluster as u64);
                 if let Some(source) = source {
-                    let (mut upstream, theirs) = (upstream(source, Lsn(1), Lsn(1)), &regions[source].standing);
+                    let (mut upstream, theirs) =
+                        (upstream(source, Lsn(1), Lsn(1)), &regions[source].standing);
                     upstream.note_source(cluster as u64, Some(theirs));
                     if self.mutant != Some(Mutant::AStandbyInheritsNothing) {
                         standing.inherit(&upstream.source, theirs);
@@ -281,9 +301,22 @@ impl Model for Scope {
                     standing.assume(Duty::Follows(upstream));
                 }
                 let (claims, decided) = (Vec::new(), Vec::new());
-                regions.push(Region { standing, position: Lsn(1), claims, decided, promotion: None });
+                regions.push(Region {
+                    standing,
+                    position: Lsn(1),
+                    claims,
+                    decided,
+                    promotion: None,
+                });
             }
-            World { regions, orders: self.orders, has_lost_commits: false, has_gone_blind: false, chosen: None, planned_moves: 0 }
+            World {
+                regions,
+                orders: self.orders,
+                has_lost_commits: false,
+                has_overlap: false,
+                chosen: None,
+                planned_moves: 0,
+            }
         };
         vec![world(0), world(1)]
     }
@@ -292,9 +325,14 @@ impl Model for Scope {
         steps.extend(Self::fencing_steps());
         for at in 0..3 {
             steps.extend([Step::Follow(at), Step::Rejoin(at), Step::Ask(at)]);
-            steps.extend([Manner::Planned, Manner::Disaster].map(|manner| Step::TakeOver(at, manner)));
-            for manner in [Manner::Forced, Manner::Unfenced] {
-                steps.extend([Step::TakeOver(at, manner), Step::Resume(at, manner)]);
+            steps
+                .extend([Manner::Planned, Manner::Forced].map(|manner| Step::TakeOver(at, manner)));
+            steps.push(Step::Resume(at, Manner::Forced));
+            if self.has_disasters {
+                steps.extend(
+                    [Manner::Disaster, Manner::Unfenced].map(|manner| Step::TakeOver(at, manner)),
+                );
+                steps.push(Step::Resume(at, Manner::Unfenced));
             }
         }
     }
@@ -310,10 +348,14 @@ impl Model for Scope {
         let orders = before.orders.checked_sub(manner.is_some().into())?;
         let mut world = before.clone();
         self.take(&mut world, step)?;
+        let overlaps = manner.is_some() && !self.is_settled(before);
+        (self.may_overlap || !overlaps).then_some(())?;
         (world.regions != before.regions).then_some(())?;
         world.orders = orders;
         world.has_lost_commits |= manner.is_some_and(|manner| manner != Manner::Planned);
-        world.has_gone_blind |= manner == Some(Manner::Unfenced);
+        // Orders that overlap may stop each other's regions, and one without its archives yields to what it finds there.
+        world.has_overlap |= overlaps || manner == Some(Manner::Unfenced);
+        world.chosen.take_if(|_| world.has_overlap);
         Some(world)
     }
 
@@ -325,23 +367,33 @@ impl Model for Scope {
             Property::<Self>::always(ONE_IS_LEFT, |scope, world| {
                 world.writers() <= 1 || !scope.is_settled(world)
             }),
-            Property::<Self>::always("the last order's region yields only to a request", |scope, world| {
+            Property::<Self>::always(THE_CHOSEN_STAYS, |scope, world| {
                 let yields = |at: usize| matches!(world.regions[at].standing.duty, Duty::Stopped(it) if it.successor.has_taken_over());
-                world.has_gone_blind || scope.has_old_source || !world.chosen.is_some_and(yields)
+                scope.has_old_source || !world.chosen.is_some_and(yields)
             }),
             Property::<Self>::sometimes("a region is forced after a move back", |scope, world| {
                 let is_back = matches!(world.regions[0].standing.duty, Duty::Writes(Some(_)));
-                scope.has_old_source || is_back && world.planned_moves == 2 && world.has_lost_commits
+                scope.has_old_source
+                    || scope.orders < 3
+                    || is_back && world.planned_moves == 2 && world.has_lost_commits
             }),
         ]
     }
 }
 
 const ONE_IS_LEFT: &str = "with the archives in reach, one writer is left";
-const SCOPE: Scope = Scope { orders: 4, has_old_source: false, mutant: None };
+const THE_CHOSEN_STAYS: &str = "the last order's region yields only to a request";
+const SCOPE: Scope = Scope {
+    orders: 4,
+    has_disasters: false,
+    may_overlap: false,
+    has_old_source: false,
+    mutant: None,
+};
 
 fn check(scope: Scope) {
-    let checker = scope.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let checker =
+        scope.checker().threads(4).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{} distinct states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -352,21 +404,41 @@ fn after_any_moves_among_three_regions_one_is_left_taking_commits() {
 }
 
 #[test]
+fn after_disasters_and_orders_without_the_archives_one_region_is_left_taking_commits() {
+    check(Scope { orders: 3, has_disasters: true, ..SCOPE });
+}
+
+#[test]
+fn after_orders_that_overlap_at_most_one_region_is_left_taking_commits() {
+    check(Scope { orders: 3, may_overlap: true, ..SCOPE });
+    check(Scope { orders: 2, has_disasters: true, may_overlap: true, ..SCOPE });
+}
+
+#[test]
 fn one_region_is_left_taking_commits_if_the_first_runs_the_last_release() {
-    check(Scope { orders: 3, has_old_source: true, ..SCOPE });
+    check(Scope {
+        orders: 3,
+        has_disasters: true,
+        may_overlap: true,
+        has_old_source: true,
+        ..SCOPE
+    });
 }
 
 #[test]
 fn each_rule_is_needed() {
-    for mutant in [
-        Mutant::AStopForgetsThePromotion,
-        Mutant::AStandbyInheritsNothing,
-        Mutant::ForceRenewsNothing,
-        Mutant::NobodyReadsAnOldReleasesLog,
+    for (mutant, property) in [
+        (Mutant::AStopForgetsThePromotion, ONE_IS_LEFT),
+        (Mutant::AStandbyInheritsNothing, ONE_IS_LEFT),
+        (Mutant::ForceRenewsNothing, THE_CHOSEN_STAYS),
+        (Mutant::NobodyReadsAnOldReleasesLog, ONE_IS_LEFT),
     ] {
         let has_old_source = mutant == Mutant::NobodyReadsAnOldReleasesLog;
         let scope = Scope { mutant: Some(mutant), has_old_source, ..SCOPE };
-        let checker = scope.checker().finish_when(HasDiscoveries::AnyOf([ONE_IS_LEFT].into()));
-        assert!(checker.spawn_bfs().join().discovery(ONE_IS_LEFT).is_some(), "{mutant:?} goes unnoticed");
+        let checker = scope.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+        assert!(
+            checker.spawn_bfs().join().discovery(property).is_some(),
+            "{mutant:?} goes unnoticed"
+        );
     }
 }

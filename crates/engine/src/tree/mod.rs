@@ -102,7 +102,8 @@ impl TreeId {
     pub const CATALOG: Self = Self(1);
     /// Trees that are dropped, or not yet published. A new writer frees them all.
     pub(crate) const DOOMED: Self = Self(2);
-    pub(crate) const COUNTERS: Self = Self(3);
+    /// The positions of sequences, and of transactions' ids.
+    pub const COUNTERS: Self = Self(3);
     /// Trees that ever had an external value. Others can be freed without reading their leaves.
     pub(crate) const WITH_EXTERNALS: Self = Self(4);
     /// The change log's consumers and their positions, which the layer above keeps.

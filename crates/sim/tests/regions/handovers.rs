@@ -23,7 +23,8 @@ impl World {
     async fn move_and_add_standby(&self) {
         self.promote(1, Manner::Planned).await;
         // Some standbys are restored from before their source's promotion, and learn of that from its log.
-        let least = if self.sim.rng().chance(0.5) { self.sites[1].position().await } else { Lsn::ZERO };
+        let least =
+            if self.sim.rng().chance(0.5) { self.sites[1].position().await } else { Lsn::ZERO };
         self.sites[2].restore(&self.operator, &self.sites[1], Making::Standby, least).await;
         self.sim.sleep(5 * SECOND).await;
     }
@@ -246,7 +247,11 @@ fn two_moves_apart_each_region_that_is_forced_stops_the_other() {
         world.move_and_add_standby().await;
         world.promote(2, Manner::Planned).await;
         world.sites[1].power_off();
-        world.buckets[1].set_conditions(if world.sites[1].archive.url == "sim://1" { OUTAGE } else { FAIR_WEATHER });
+        world.buckets[1].set_conditions(if world.sites[1].archive.url == "sim://1" {
+            OUTAGE
+        } else {
+            FAIR_WEATHER
+        });
         for (forced, replaced) in [(0, 2), (2, 0)] {
             world.force(forced).await;
             world.until_stopped(replaced).await;
@@ -255,7 +260,8 @@ fn two_moves_apart_each_region_that_is_forced_stops_the_other() {
 }
 
 #[test]
-fn a_standby_of_a_region_that_has_been_replaced_takes_over_only_by_force_and_stops_the_replacement() {
+fn a_standby_of_a_region_that_has_been_replaced_takes_over_only_by_force_and_stops_the_replacement()
+{
     for_seeds(false, async |world| {
         world.move_and_add_standby().await;
         world.sites[1].power_off();
@@ -281,7 +287,10 @@ fn force_refuses_while_it_cannot_stop_a_region_that_is_known_to_have_taken_over(
         world.sim.sleep(5 * SECOND).await;
         world.buckets[0].set_conditions(OUTAGE);
         let answer = world.sites[forced].insist(Order::Promote(Manner::Forced)).await;
-        assert!(matches!(&answer, Answer::Refused(why) if why.contains("both would")), "{answer:?}");
+        assert!(
+            matches!(&answer, Answer::Refused(why) if why.contains("both would")),
+            "{answer:?}"
+        );
         let answer = world.sites[forced].insist(Order::Promote(Manner::Unfenced)).await;
         assert!(matches!(answer, Answer::Writes(_)), "{answer:?}");
         world.buckets[0].set_conditions(FAIR_WEATHER);

@@ -122,6 +122,7 @@ impl World {
             },
             has_keys,
             group_bytes: *rng.pick(&[128 << 10, 1 << 30]),
+            stalls: Mutex::new(0),
         });
         let record = Arc::default();
         let sites = [0, 1, 2].map(|number| Site::new(sim, number, &shape, &record));
@@ -229,7 +230,8 @@ impl World {
         let mut pages = BTreeSet::new();
         for mut group in (0..snapshot.groups()).map(|group| snapshot.pages(GroupId(group))) {
             while let Some((id, page)) = group.next().await.ok()? {
-                if ![CLOCK_PAGE, STANDING_PAGE, LINEAGE_PAGE].contains(&id) && page.tree() + page.len() as u64 > 0
+                if ![CLOCK_PAGE, STANDING_PAGE, LINEAGE_PAGE].contains(&id)
+                    && page.tree() + page.len() as u64 > 0
                 {
                     pages.insert((id, page.as_bytes()[8..].to_vec()));
                 }

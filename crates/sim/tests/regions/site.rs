@@ -39,6 +39,8 @@ pub struct Shape {
     /// Each writer also runs the workload of `keys.rs`.
     pub has_keys: bool,
     pub group_bytes: u64,
+    /// So many further promotions hang once they have skipped a margin. Each lowers this as it does.
+    pub stalls: Mutex<usize>,
 }
 
 impl Shape {
@@ -77,9 +79,16 @@ impl Surroundings for Around {
         engine: Arc<Engine>,
         skip: Option<u64>,
     ) -> BoxFuture<'static, Result<(), String>> {
-        Box::pin(
-            async move { ledger::prepare(engine, skip).await.map_err(|it| it.to_string()) },
-        )
+        let shape = self.shape.clone();
+        Box::pin(async move {
+            ledger::prepare(engine, skip).await.map_err(|it| it.to_string())?;
+            let left = shape.stalls.lock().checked_sub(1);
+            if let Some(left) = left {
+                *shape.stalls.lock() = left;
+                std::future::pending::<()>().await;
+            }
+            Ok(())
+        })
     }
 
     fn replay_bytes(&self) -> usize {

@@ -128,6 +128,56 @@ fn an_old_region_that_took_no_further_commit_rejoins_although_it_had_drawn_value
 }
 
 #[test]
+fn an_old_region_whose_writer_gave_values_back_after_the_takeover_rejoins() {
+    for_seeds(false, async |world| {
+        if world.sites[0].archive.url == world.sites[1].archive.url {
+            return;
+        }
+        world.record.lock().is_resting = true;
+        world.sim.sleep(8 * SECOND).await;
+        world.buckets[0].set_conditions(OUTAGE);
+        let taken = world.promote(1, Manner::Forced).await.upstream.position.lsn;
+        world.sites[0].on_leader(|volume, _| async move { volume.hand_over(None).await }).await;
+        world.sim.sleep(3 * SECOND).await;
+        assert!(world.sites[0].position().await > taken);
+        world.buckets[0].set_conditions(FAIR_WEATHER);
+        world.until_stopped(0).await;
+        assert_eq!(world.rejoin(0).await, Answer::Follows);
+        world.record.lock().is_resting = false;
+        world.check_converges(1).await;
+    });
+}
+
+#[test]
+fn a_standby_whose_promotion_a_failover_has_interrupted_draws_no_value_that_a_later_rival_does() {
+    for_seeds(false, async |world| {
+        world.add_second_standby().await;
+        world.sites[0].power_off();
+        *world.shape.stalls.lock() = 4;
+        let interrupt = async {
+            for left in (0..4).rev() {
+                let site = &world.sites[1];
+                let has_skipped =
+                    async || site.leader().filter(|_| *world.shape.stalls.lock() == left);
+                let (at, ..) = until(&world.sim, "the leader has skipped", has_skipped).await;
+                site.machines[at].kill();
+                site.boot(at);
+            }
+        };
+        futures::future::join(world.promote(1, Manner::Disaster), interrupt).await;
+        world.until_commits_in(1).await;
+        world.sites[1].power_off();
+        let earlier = world.record.lock().told.len();
+        world.promote(2, Manner::Forced).await;
+        world.until_commits_in(2).await;
+        let told = world.record.lock().told.clone();
+        let most = told[..earlier].iter().filter_map(|it| it.drawn).max();
+        let least = told[earlier..].iter().filter_map(|it| it.drawn).min();
+        assert!(least.unwrap() > most.unwrap(), "{least:?} follows {most:?}");
+    });
+}
+
+#[test]
 fn a_region_that_is_forced_draws_no_value_of_the_one_that_it_replaces() {
     for_seeds(false, async |world| {
         let forced = *world.sim.rng().pick(&[0, 2]);
