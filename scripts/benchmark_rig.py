@@ -11,8 +11,11 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
+from benchmark_front import writer_held_to
+from benchmark_threads import thread_counters
 from cluster_rig import ROOT, LocalCluster, metrics, output
 
 STAGES = "execution batching planning page_wait shipping quorum storage_queue storage_fsync counting waking reply".split()
@@ -81,7 +84,8 @@ class Ledgerline(LocalCluster, Target):
         self.shape = ["--port", args.port, "--replicas", args.replicas, "--storage-nodes", args.storage_nodes, *args.up.split()]
 
     def start_with(self, cache_mb):
-        self.up("--cache-mb", cache_mb, *([] if (self.folder / "cluster.toml").exists() else self.shape))
+        with writer_held_to(self.args.writer_cores, self) if self.args.writer_cores else nullcontext():
+            self.up("--cache-mb", cache_mb, *([] if (self.folder / "cluster.toml").exists() else self.shape))
         return self.status()["dsn"]
 
     def writer(self):
@@ -104,7 +108,7 @@ class Ledgerline(LocalCluster, Target):
 
     def counters(self, node):
         found = metrics(node)
-        return process_counters([node["pid"]]) + Counter(
+        return process_counters([node["pid"]]) + thread_counters(node["pid"]) + Counter(
             misses=found["cache_misses_total"], hedges=found["page_read_hedges_total"],
             unpacks=found["cache_unpacks_total"], log_bytes=found["engine_log_bytes_total"],
             probes=found["engine_probes_total"], filtered=found['storage_probes_total{by="filter"}'],

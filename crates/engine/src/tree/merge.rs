@@ -17,7 +17,7 @@ use super::plan::{
 use super::presplit::FullLeaf;
 use super::split::is_small_change_to_root;
 use super::staging::Prepared;
-use super::summary::FirstColumn;
+use super::summary::SummaryFormat;
 use super::upkeep::Effect;
 use super::{
     Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Shares, Space, TreeId,
@@ -109,7 +109,7 @@ pub(crate) struct Merger<'a> {
     pub(super) cache: &'a Arc<Cache>,
     pub(super) space: &'a Mutex<Space>,
     pub(super) notes: &'a LeafNotes,
-    pub(super) columns: FirstColumn,
+    pub(super) format: SummaryFormat,
     /// The batch before this one.
     pub(super) last_batch: Lsn,
     shares: Shares,
@@ -163,7 +163,7 @@ impl<'a> Merger<'a> {
             cache,
             space,
             notes,
-            columns: cache.first_column,
+            format: cache.summary_format(),
             last_batch,
             shares,
             plan: Plan::default(),
@@ -224,6 +224,7 @@ impl<'a> Merger<'a> {
             large_values,
             has_blind_hints,
         } = work;
+        let all_rows = rows.len();
         self.freed.extend(superseded);
         if self.cache.lacks_inner_pages() {
             Box::pin(self.send_for_parents(&rows)).await?;
@@ -253,7 +254,7 @@ impl<'a> Merger<'a> {
             self.link_staged(candidate);
         }
         if !full_leaves.is_empty() {
-            Box::pin(self.split_ahead(full_leaves)).await?;
+            Box::pin(self.split_ahead(full_leaves, all_rows)).await?;
         }
         // Blind, merged and staged leaves are each in order already, which the sort makes use of.
         self.lifts.sort_by(|a, b| a.tree.cmp(&b.tree).then_with(|| compare_keys(&a.key, &b.key)));

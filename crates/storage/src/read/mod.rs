@@ -97,7 +97,7 @@ pub fn answer_probes_at_once(store: &Store, link: &Link, probes: &mut Vec<(ReadP
     let absent: Vec<u64> = probes.extract_if(.., is_absent).map(|(read, _)| read.id).collect();
     if !absent.is_empty() {
         store.metrics.probes_by_filter.inc_by(absent.len() as u64);
-        link.send_soon(store.encode_reply(ReplyBody::Absent(absent)));
+        store.reply(link, ReplyBody::Absent(absent));
     }
 }
 
@@ -263,7 +263,10 @@ async fn serve_probe(
         let has_key = page.key_hashes().any(|held| held == key);
         if by_filter.is_none() {
             store.metrics.unfiltered_probes.inc();
-            store.note_unfiltered(UnfilteredLeaf { group: read.group, tree: page.tree() });
+            store.note_unfiltered(
+                segment.id,
+                UnfilteredLeaf { group: read.group, tree: page.tree() },
+            );
         } else if !has_key {
             store.metrics.false_positives.inc();
         }
@@ -283,6 +286,7 @@ fn keep_filter(
     let filter = Filter::of(page);
     let Contents { tail, filters, .. } = &mut *segment.contents.lock();
     filters.keep((&store.filter_room, tail), read.page, filter, read.upto);
+    filters.expect_split(tail, read.page, page, read.upto);
     Ok(())
 }
 
