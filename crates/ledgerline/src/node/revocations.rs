@@ -6,7 +6,6 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -15,29 +14,32 @@ use ledgerline_host::Host;
 use ledgerline_host::real::{Revocations, Serial};
 use ledgerline_meta::{self as meta, Store};
 use ledgerline_protocol::metadata::REVOKED_KEY;
+use tokio::sync::oneshot;
 
 use crate::config::{Cluster, Node, Role, metadata, secrets};
 
 /// It has one serial number on each line.
 const FILE: &str = "revoked";
-/// A node that remembers nothing by itself waits this long for the store before it listens. It can serve no data without that.
+/// A database node, which needs no directory, waits this long for the store before it listens, and then asks often.
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
+const ASK_OFTEN: Duration = Duration::from_millis(50);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// Puts the remembered revocations in force, and remembers each later one.
 pub(super) async fn remember(cluster: &Cluster, node: &Node, host: &Host) -> anyhow::Result<()> {
     let Some(in_force) = cluster.revocations()? else { return Ok(()) };
-    let (store, mut saved) = (metadata::connect(cluster, host)?, BTreeSet::new());
     if let Some(directory) = &node.data {
-        saved = read(directory)?;
+        let saved = read(directory)?;
         in_force.add(&saved);
         host.spawn(keep_on_disk(directory.clone(), in_force.clone(), saved.len()));
     }
-    if !cluster.read_only {
-        if node.role == Role::Db && saved.is_empty() {
-            host.timeout(STORE_PATIENCE, exchange(&*store, &in_force)).await;
+    if !cluster.read_only && node.role != Role::Meta {
+        let (is_db, (has_read, read)) = (node.role == Role::Db, oneshot::channel());
+        let pause = if is_db { ASK_OFTEN } else { TRY_AGAIN_AFTER };
+        host.spawn(keep_in_store((cluster.clone(), host.clone()), in_force, pause, has_read));
+        if is_db {
+            host.timeout(STORE_PATIENCE, read).await;
         }
-        host.spawn(keep_in_store(store, in_force));
     }
     cluster.check_not_revoked()
 }
@@ -68,18 +70,31 @@ async fn keep_on_disk(directory: PathBuf, in_force: Revocations, mut saved: usiz
         let write = move || secrets::replace(&directory, &[(FILE, text)]);
         match tokio::task::spawn_blocking(write).await {
             Ok(Ok(())) => saved = serials.len(),
-            // A new node has yet to make its directory, and a full disk may get free space.
+            // A full disk may get free space, and the store has a copy meanwhile.
             _ => tokio::time::sleep(TRY_AGAIN_AFTER).await,
         }
     }
 }
 
-async fn keep_in_store(store: Arc<dyn Store>, in_force: Revocations) {
-    loop {
-        match exchange(&*store, &in_force).await {
-            Ok(stored) => _ = in_force.until_more_than(stored).await,
-            Err(_) => tokio::time::sleep(TRY_AGAIN_AFTER).await,
-        }
+/// Until it has read the store once, it tries again after `pause`.
+async fn keep_in_store(
+    (cluster, host): (Cluster, Host),
+    in_force: Revocations,
+    mut pause: Duration,
+    has_read: oneshot::Sender<()>,
+) {
+    let mut has_read = Some(has_read);
+    // A large fleet would keep a thousand idle connections, so each lasts for one exchange.
+    while let Ok(store) = metadata::connect(&cluster, &host) {
+        let stored = loop {
+            match exchange(&*store, &in_force).await {
+                Ok(stored) => break stored,
+                Err(_) => host.sleep(pause).await,
+            }
+        };
+        drop((store, has_read.take()));
+        pause = TRY_AGAIN_AFTER;
+        in_force.until_more_than(stored).await;
     }
 }
 
