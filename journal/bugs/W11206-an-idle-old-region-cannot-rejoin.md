@@ -15,3 +15,6 @@ If that changed nothing but pages of counters, it logs those pages as they were,
 
 ## Test
 `an_old_region_that_took_no_further_commit_rejoins_although_it_had_drawn_values` and `an_old_region_whose_writer_gave_values_back_after_the_takeover_rejoins`, in `crates/sim/tests/regions/times.rs`.
+
+**One check of the simulator changed with this.** It compared the two regions' pages byte for byte, and a seed in which the old region may now rejoin failed it. A page that is logged afresh has the same cells without the dead space between them, as a clone's has.
+So pages of counters are now compared by their tree, level and cells. Every other page is still compared by its bytes.

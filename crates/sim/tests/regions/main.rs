@@ -19,10 +19,11 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use ledgerline_archive::{Key, Location, Target};
-use ledgerline_engine::Config;
+use ledgerline_engine::{Config, TreeId};
 use ledgerline_host::Host;
 use ledgerline_log::clock::CLOCK_PAGE;
-use ledgerline_log::{GroupId, Lsn, PageId};
+use ledgerline_log::page::Change;
+use ledgerline_log::{GroupId, Lsn, Page, PageId};
 use ledgerline_protocol::archiving::Successor;
 use ledgerline_region::{Answer, Duty, LINEAGE_PAGE, Manner, Order, Promotion, STANDING_PAGE};
 use ledgerline_sim::archive::FAIR_WEATHER;
@@ -50,6 +51,17 @@ async fn until<T>(sim: &Sim, what: &str, mut found: impl AsyncFnMut() -> Option<
         assert!(sim.now() < began + PATIENCE, "it never came about that {what}");
         sim.sleep(50 * MILLISECOND).await;
     }
+}
+
+/// Returns a page's bytes, less its LSN. A rejoin may have logged a page of counters afresh, with its cells in other places.
+fn content_of(page: &Page) -> Vec<u8> {
+    if page.tree() != TreeId::COUNTERS.0 {
+        return page.as_bytes()[8..].to_vec();
+    }
+    let mut image = Vec::new();
+    Change(&mut image).format(page.tree(), page.level());
+    Change(&mut image).insert(0, (0..page.len()).map(|slot| page.cell(slot)));
+    image
 }
 
 struct World {
@@ -233,7 +245,7 @@ impl World {
                 if ![CLOCK_PAGE, STANDING_PAGE, LINEAGE_PAGE].contains(&id)
                     && page.tree() + page.len() as u64 > 0
                 {
-                    pages.insert((id, page.as_bytes()[8..].to_vec()));
+                    pages.insert((id, content_of(&page)));
                 }
             }
         }
