@@ -129,6 +129,8 @@ fn an_old_region_that_took_no_further_commit_rejoins_although_it_had_drawn_value
 
 #[test]
 fn an_old_region_whose_writer_gave_values_back_after_the_takeover_rejoins() {
+    // A writer that has just used up the values which it had set aside has none to give back.
+    let has_given_back = std::cell::Cell::new(false);
     for_seeds(false, async |world| {
         if world.sites[0].archive.url == world.sites[1].archive.url {
             return;
@@ -139,13 +141,16 @@ fn an_old_region_whose_writer_gave_values_back_after_the_takeover_rejoins() {
         let taken = world.promote(1, Manner::Forced).await.upstream.position.lsn;
         world.sites[0].on_leader(|volume, _| async move { volume.hand_over(None).await }).await;
         world.sim.sleep(3 * SECOND).await;
-        assert!(world.sites[0].position().await > taken);
+        if world.sites[0].position().await > taken {
+            has_given_back.set(true);
+        }
         world.buckets[0].set_conditions(FAIR_WEATHER);
         world.until_stopped(0).await;
         assert_eq!(world.rejoin(0).await, Answer::Follows);
         world.record.lock().is_resting = false;
         world.check_converges(1).await;
     });
+    assert!(has_given_back.get(), "no seed had a batch to undo");
 }
 
 #[test]
