@@ -129,7 +129,7 @@ fn an_old_region_that_took_no_further_commit_rejoins_although_it_had_drawn_value
 
 #[test]
 fn an_old_region_whose_writer_gave_values_back_after_the_takeover_rejoins() {
-    // A writer that has just used up the values which it had set aside has none to give back.
+    // The writer may stay, or have no values to give back, and there is then no batch to undo.
     let has_given_back = std::cell::Cell::new(false);
     for_seeds(false, async |world| {
         if world.sites[0].archive.url == world.sites[1].archive.url {
