@@ -7,6 +7,7 @@ use tokio::sync::mpsc;
 
 use crate::orders::Request;
 use crate::past::last_promotion;
+use crate::rewinding::Rewind;
 use crate::term::Leader;
 use crate::{Answer, MOST_SOURCE_BYTES, Order, Promotion, Source, Standing, Stop, Upstream};
 
@@ -61,18 +62,22 @@ impl Leader {
         Err(answer)
     }
 
-    /// Returns the successor's volume, and its promotion.
+    /// Returns the successor's volume, its promotion, and what makes this volume's pages those of that moment.
     pub async fn find_successor(
         &self,
         stop: Stop,
         source: Source,
-    ) -> Result<(Source, Promotion), Answer> {
+    ) -> Result<(Source, Promotion, Rewind), Answer> {
         if stop.successor.is_outsider() {
             return Err(Answer::Refused(format!(
                 "the histories have parted: cluster {:016x} was forced to take commits without those \
                  of this region. Save what only this one has, and then restore a new standby",
                 stop.successor.cluster
             )));
+        }
+        // A region that was forced over this one may never have followed it, and then has no promotion to show.
+        if let Some(taken) = stop.successor.taken {
+            self.rewind_to(taken, stop).await?;
         }
         // The successor's records assume whole pages, which a clone's storage does not have.
         let at = self.switch.state.lock().point.clone().ok_or_else(changing)?;
@@ -88,28 +93,19 @@ impl Leader {
             Answer::Refused(format!("{} has no archive of cluster {cluster:016x}", source.url))
         })?;
         let (archive, promotion) =
-            self.read_promotion((&location, id), Some(stop.successor.since)).await?;
+            self.read_promotion((&location, id), Some(stop.successor)).await?;
         let Some(promotion) = promotion else {
             return Err(Answer::Wait(
                 "the successor's archive does not show its promotion yet, or that has expired"
                     .into(),
             ));
         };
-        // No batch after the last commit changes anything but the standing.
-        let (taken, at) = (promotion.upstream.position.lsn, promotion.at);
-        let is_own = taken <= self.switch.engine.position() && !self.log.is_annulled(taken);
-        if taken < stop.last || !is_own {
-            return Err(Answer::Refused(format!(
-                "the histories have parted: the successor has this log up to LSN {taken}, and here it \
-                 goes on to {}. This region has stopped. Save what only it has, and then restore a new \
-                 standby",
-                stop.last
-            )));
-        }
+        let (rewind, at) =
+            (self.rewind_to(promotion.upstream.position.lsn, stop).await?, promotion.at);
         // The hold comes first, so that what is found is still there when it is read.
         archive.hold(at).await.ok();
         archive.check_log_after(Position { lsn: at, lineage: None }).await.map_err(refuse)?;
-        Ok((Source { volume: id.to_string(), ..source }, promotion))
+        Ok((Source { volume: id.to_string(), ..source }, promotion, rewind))
     }
 
     async fn list(&self, source: &Source) -> Result<(Location, Vec<VolumeId>), Answer> {
@@ -121,17 +117,19 @@ impl Leader {
         Ok((location, volumes.map_err(wait)?))
     }
 
-    /// Opens another volume's archive, and finds its last promotion as this one's successor, by the claim `since` if given.
+    /// Opens another volume's archive, and finds its last promotion as this one's successor, by this claim if given.
     async fn read_promotion(
         &self,
         (location, id): (&Location, VolumeId),
-        since: Option<Lsn>,
+        claim: Option<Successor>,
     ) -> Result<(Archive, Option<Promotion>), Answer> {
         let archive = Archive::open(&self.switch.host, location, id).await.map_err(refuse)?;
         let is_wanted = |upstream: &Upstream| {
-            let former = upstream.source.volume.parse::<VolumeId>();
-            former.is_ok_and(|former| former.cluster == self.cluster)
-                && since.is_none_or(|since| since == upstream.since)
+            // A takeover that `--force` has renewed has a new name, and the same log.
+            let is_its = |claim: Successor| {
+                claim.since == upstream.since || claim.taken == Some(upstream.position.lsn)
+            };
+            upstream.source.cluster() == self.cluster && claim.is_none_or(is_its)
         };
         let catalog = archive.catalog().await.map_err(wait)?;
         Ok((archive, last_promotion(&catalog, is_wanted).await.map_err(wait)?))
