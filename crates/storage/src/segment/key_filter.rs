@@ -235,7 +235,7 @@ impl Filters {
     }
 
     /// Keeps the filter of a page as of the durable slice `upto`, unless records that it would need
-    /// have left the tail meanwhile.
+    /// have left the tail meanwhile, or the page has a filter of a later version.
     pub fn keep(
         &mut self,
         (room, tail): (&Arc<FilterRoom>, &mut Tail),
@@ -247,6 +247,9 @@ impl Filters {
             return;
         }
         let series = self.0.get_or_insert_with(|| Series::new(room.clone(), upto));
+        if series.filters.peek(page).is_some_and(|kept| kept.since > upto) {
+            return;
+        }
         if upto < series.covered {
             let mut later = Changes::default();
             tail.read(page, upto, series.covered, &mut later);
@@ -337,13 +340,14 @@ impl Series {
         }
         for (lsn, records) in tail.between(self.covered, upto) {
             for record in tail::records(records) {
-                if let Some(filter) = self.full_leaves.apply(record.page, lsn, record.change) {
+                let after_split = self.full_leaves.apply(record.page, lsn, record.change);
+                // A page that is formatted may have a filter already, which is far too small if it was empty.
+                let new = after_split.or_else(|| self.trees.filter_of_record(lsn, record.change));
+                if let Some(filter) = new {
+                    self.trial.made += u64::from(self.filters.peek(record.page).is_none());
                     self.insert(record.page, filter);
                 } else if let Some(filter) = self.filters.peek(record.page) {
                     filter.add_record(record.change);
-                } else if let Some(filter) = self.trees.filter_of_record(lsn, record.change) {
-                    self.trial.made += 1;
-                    self.insert(record.page, filter);
                 }
             }
         }

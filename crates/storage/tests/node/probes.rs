@@ -213,3 +213,27 @@ fn a_leaf_that_is_read_and_then_split_has_a_filter_of_just_the_keys_that_stay() 
         });
     }
 }
+
+/// The writer probes a new leaf while the split that makes it is in flight, and such a probe may come late.
+#[test]
+fn a_probe_from_before_a_leaf_was_made_does_not_spoil_its_filter() {
+    for is_late in [false, true] {
+        simulate(1, 1, async |fleet| {
+            fleet.limits.unfiltered_probes = u64::MAX;
+            fleet.machines[0].kill();
+            fleet.start_and_admit(0).await;
+            let (old, new) = (PageId(1), PageId(1 + u64::from(GROUPS)));
+            let before = edit_leaf(fleet, old, 0, 1).await;
+            fleet.probe(0, (old, KeyHash(7)), before).await.unwrap();
+            let head = edit_leaf(fleet, new, 0, 140).await;
+            for at in if is_late { [head, before] } else { [before, before] } {
+                assert_eq!(fleet.probe(0, (new, KeyHash(7)), at).await, Ok(false));
+            }
+            for _ in 0..20 {
+                let key = KeyHash(fleet.sim.rng().next_u64());
+                assert_eq!(fleet.probe(0, (new, key), head).await, Ok(false));
+            }
+            assert_eq!(fleet.metric(0, "storage_false_positives"), 0);
+        });
+    }
+}
