@@ -34,9 +34,6 @@ const IDLE_LOOKS_PER_RETENTION: u32 = 4;
 const PERIODS_PER_SURVEY: u32 = 2;
 /// All six copies of a group, one after another, then pack for only so long without a merge.
 const MOST_UNREAD_PERIODS: u32 = 3;
-/// Groups grow in step, so all nodes fall due for new bases together. While commits come, a group that can
-/// already be restored gets its next one this many times more slowly.
-const LATER_BASE_SLOWDOWN: u64 = 4;
 
 /// What a task remembers of a group from one pass to the next. All of it may be forgotten.
 #[derive(Default)]
@@ -265,11 +262,7 @@ impl Archiver {
             && layers.gains_by_base(upto, newest)
             && snapshot.folded <= upto
         {
-            let mut tuning = self.settings.tuning;
-            if !layers.lacks_base(newest.id.lsn) && !store.is_idle() {
-                tuning.long_job_bytes_per_second /= LATER_BASE_SLOWDOWN;
-            }
-            let mut base = archive.begin_base(group, upto, tuning);
+            let mut base = archive.begin_base(group, upto, self.settings.tuning);
             if let Some(damaged) = layers.damaged_base_at(upto) {
                 base.outrank(damaged);
             }
