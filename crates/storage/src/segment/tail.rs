@@ -7,7 +7,6 @@ use std::iter::successors;
 
 use ledgerline_log::prefetch::{self, End};
 use ledgerline_log::{Lsn, PageId, Record, Records, varint};
-use rustc_hash::FxHashMap;
 
 use crate::layer::changes::Changes;
 
@@ -19,6 +18,8 @@ const RECENT_SLICES: usize = 32;
 /// The journal's task waits while a tail is locked, and one busy segment's may have all of the journal.
 /// So long work on a tail is done in steps of about this much, a fraction of a millisecond each.
 const STEP_BYTES: usize = 128 << 10;
+/// An index is made anew, with more chains, once the tail has this much for each.
+const MOST_BYTES_PER_CHAIN: usize = 128;
 /// A small record takes about this much.
 const USUAL_RECORD_BYTES: usize = 12;
 /// Records are sorted by so many bits of their pages at a time. Fewer records than those have values are compared.
@@ -39,12 +40,17 @@ pub struct Tail {
 #[derive(Default)]
 struct PageIndex {
     slices: usize,
-    /// Each page's last place. Only the low half of a page's number is kept, so two pages of a volume
-    /// beyond 32 TiB could share a chain.
-    newest: FxHashMap<u32, u32>,
+    /// The last place of each chain. Pages with the same hash share one, so adding a record compares
+    /// nothing, and need not wait for memory. Their number is zero or a power of two.
+    newest: Vec<u32>,
     places: Vec<RecordPlace>,
     /// Kept only for its allocation.
     found: Vec<usize>,
+}
+
+#[inline]
+fn chain_of(page: PageId, chains: usize) -> usize {
+    (page.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize & (chains - 1)
 }
 
 /// There is one for each record, and many records are not much larger, so it leaves out the LSN.
@@ -52,7 +58,7 @@ struct PageIndex {
 struct RecordPlace {
     /// Of the encoded record. A tail is in the journal too, which has 2 GiB at most.
     offset: u32,
-    /// The place of the page's record before this one; out of range if there is none.
+    /// The place of the chain's record before this one; out of range if there is none.
     previous: u32,
 }
 
@@ -105,7 +111,7 @@ impl Tail {
         self.bytes.capacity()
             + self.slices.capacity() * size_of::<(Lsn, usize)>()
             + places.capacity() * size_of::<RecordPlace>()
-            + newest.capacity() * (size_of::<(u32, u32)>() + 1) * 8 / 7
+            + newest.capacity() * size_of::<u32>()
     }
 
     #[inline]
@@ -180,6 +186,7 @@ impl Tail {
 
     /// Takes the index a step towards `upto`. Says whether it has come that far.
     pub fn index_step(&mut self, upto: Lsn) -> bool {
+        self.fit_index();
         let indexed = self.slices[..self.index.slices].last().map_or(self.base, |&(lsn, _)| lsn);
         let end = self.step_end(indexed, upto);
         self.extend_index(end);
@@ -245,7 +252,7 @@ impl Tail {
     /// Adds the page's records in `after < lsn <= upto`.
     pub fn read(&mut self, page: PageId, after: Lsn, upto: Lsn, out: &mut Changes) {
         self.extend_index(upto);
-        let Some(&last) = self.index.newest.get(&(page.0 as u32)) else { return };
+        let last = self.index.newest[chain_of(page, self.index.newest.len())];
         let wanted = self.start(self.count_upto(after))..self.start(self.count_upto(upto));
         let PageIndex { places, found, .. } = &mut self.index;
         let at = |place: u32| places.get(place as usize).copied();
@@ -265,14 +272,23 @@ impl Tail {
         }
     }
 
+    /// Begins the index anew if it has too few chains.
+    fn fit_index(&mut self) {
+        if self.bytes.len() >= self.index.newest.len() * MOST_BYTES_PER_CHAIN {
+            let chains = (4 * self.bytes.len() / MOST_BYTES_PER_CHAIN).next_power_of_two();
+            self.index = PageIndex { newest: vec![u32::MAX; chains], ..PageIndex::default() };
+        }
+    }
+
     fn extend_index(&mut self, upto: Lsn) {
+        self.fit_index();
         while let Some(&(_, end)) = self.slices.get(self.index.slices).filter(|it| it.0 <= upto) {
             let mut rest = Records(&self.bytes[self.start(self.index.slices)..end]);
             let mut offset = end - rest.0.len();
             let PageIndex { newest, places, .. } = &mut self.index;
             while let Some(Ok(record)) = rest.next() {
-                let previous = newest.insert(record.page.0 as u32, places.len() as u32);
-                let previous = previous.unwrap_or(u32::MAX);
+                let chain = chain_of(record.page, newest.len());
+                let previous = std::mem::replace(&mut newest[chain], places.len() as u32);
                 make_room(places, 1);
                 let start = u32::try_from(offset).expect("a tail is no larger than the journal");
                 places.push(RecordPlace { offset: start, previous });
