@@ -214,8 +214,9 @@ async fn answer(
     match query {
         Query::Page(link, read) => {
             let pack = |segment: &Segment, page: &Page| {
-                if segment.contents.lock().filters.has(read.page) {
-                    keep_filter(store, segment, read, page)?;
+                {
+                    let Contents { tail, filters, .. } = &mut *segment.contents.lock();
+                    filters.expect_split(tail, read.page, page, read.upto);
                 }
                 Ok(page.pack(Bytes::copy_from_slice))
             };

@@ -3,7 +3,7 @@
 //! A leaf gets a filter when it is first probed, or when its neighbours are (`background/filters.rs`), or when
 //! a split makes it in a tree that is being probed. The filter then takes in the keys of each later record for the leaf.
 //! Keys are never taken out, so it is true at every point from its start on. It is
-//! made anew whenever the leaf is read, as it is for a false positive, and when the leaf is split (`full_leaves.rs`).
+//! made anew whenever a probe has the leaf read, as a false positive does, and when the leaf is split (`full_leaves.rs`).
 //!
 //! A filter is a cache entry of about a twentieth of its page's size, and nothing relies on keeping it.
 //! Each segment holds its own under its own lock, and all draw on one [`FilterRoom`].
@@ -262,6 +262,9 @@ impl Filters {
     pub fn expect_split(&mut self, tail: &mut Tail, id: PageId, page: &Page, upto: Lsn) {
         let is_wanted = upto >= tail.base() && FullLeaves::wants(page);
         let Some(series) = self.0.as_mut().filter(|_| is_wanted) else { return };
+        if series.filters.peek(id).is_none() {
+            return;
+        }
         let (mut version, mut later) =
             (Version { page: page.clone(), lsn: upto }, Changes::default());
         if upto < series.covered {
