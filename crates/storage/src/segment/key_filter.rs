@@ -221,11 +221,14 @@ impl Filters {
         pages.len() > listed
     }
 
-    /// Returns the page's filter, if that has every key which the page had as of `upto`. That slice must have
-    /// left the tail.
+    /// Returns the durable slice up to which the filters have taken in all records, or zero if there are none.
+    pub fn covered(&self) -> Lsn {
+        self.0.as_ref().map_or(Lsn::ZERO, |series| series.covered)
+    }
+
+    /// Returns the page's filter, if that has every key which the page had as of `upto`.
     pub fn true_at(&mut self, page: PageId, upto: Lsn) -> Option<&Filter> {
-        let series = self.0.as_mut()?;
-        assert!(upto <= series.covered, "filters take in a slice before it leaves the tail");
+        let series = self.0.as_mut().filter(|series| upto <= series.covered)?;
         series.filters.peek(page).map(|filter| &*filter).filter(|filter| filter.since <= upto)
     }
 

@@ -68,6 +68,29 @@ fn after_a_loss_of_power_no_page_is_read_for_a_new_key() {
 }
 
 #[test]
+fn filters_of_leaves_that_have_just_changed_are_saved_too_once_those_changes_are_flushed() {
+    simulate(1, 1, async |fleet| {
+        fleet.model.has_keys = true;
+        (fleet.limits.cache_bytes, fleet.limits.unfiltered_probes) = (4 << 20, u64::MAX);
+        (fleet.limits.fold_bytes, fleet.limits.flush_age) = (4096, 8 * A_WHILE);
+        restart(fleet).await;
+        fleet.churn(1500, &[0]).await;
+        fleet.until_flushed(0).await;
+        fleet.commit(10, &[0]).await;
+        assert_eq!(count_reads_for_new_keys(fleet).await, PAGES);
+        fleet.sim.sleep(2 * A_WHILE).await;
+        assert!(fleet.files(0, "filters").iter().all(|name| name.ends_with(".new")));
+
+        fleet.until_flushed(0).await;
+        fleet.sim.sleep(2 * A_WHILE).await;
+        restart(fleet).await;
+        count_reads_for_new_keys(fleet).await;
+        assert_eq!(fleet.metric(0, "storage_unfiltered_probes"), 0);
+        find_keys(fleet).await;
+    });
+}
+
+#[test]
 fn filters_that_are_up_to_date_are_restored_without_reading_a_layer() {
     simulate(1, 1, async |fleet| {
         save_all(fleet).await;

@@ -4,6 +4,9 @@
 //! restore it, the layers that end after that slice are read beside it. It is saved again when those have become
 //! much larger than itself. So saving writes a fraction of what the segment's flushes and merges do, and only on
 //! the copy that is probed. Nothing relies on a file: without it, the filters are made from all the layers.
+//!
+//! A filter that a split has just renewed says nothing of earlier slices. So a file is written as of the newest slice
+//! that the filters have taken in, and stays a draft until a flush has put that slice in the layers.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -42,6 +45,8 @@ pub struct SavedFiles<'a> {
     store: &'a Store,
     task: usize,
     files: BTreeMap<SegmentId, Saved>,
+    /// These are ahead of their segments' layers. A start removes them.
+    drafts: BTreeMap<SegmentId, Saved>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -54,7 +59,7 @@ struct Saved {
 impl<'a> SavedFiles<'a> {
     /// The start has removed the files that are ahead of their segments' layers.
     pub async fn find(store: &'a Store, task: usize) -> Self {
-        let mut found = Self { store, task, files: BTreeMap::new() };
+        let mut found = Self { store, task, files: BTreeMap::new(), drafts: BTreeMap::new() };
         for name in store.disk.list().await.unwrap_or_default() {
             // The names are sorted, so a segment's newest file comes last.
             if let Some((segment, upto)) = store.identity.filter_file_of(&name)
@@ -100,13 +105,13 @@ impl<'a> SavedFiles<'a> {
         let weight = |segment: &Segment| segment.contents.lock().filters.weight();
         let most_weight = segments.values().map(|segment| weight(segment)).max().unwrap_or(0);
         for segment in segments.values() {
-            if !self.is_for(segment.id) {
+            if !self.is_for(segment.id) || self.drafts.contains_key(&segment.id) {
                 continue;
             }
             let saved = self.files.get(&segment.id).copied();
-            let (stack, bytes, is_restored) = {
+            let (stack, bytes, is_restored, covered) = {
                 let Contents { stack, filters, .. } = &*segment.contents.lock();
-                (stack.clone(), filters.bytes() as u64, filters.is_restored())
+                (stack.clone(), filters.bytes() as u64, filters.is_restored(), filters.covered())
             };
             let Saved { upto, bytes: saved_bytes } = saved.unwrap_or_default();
             let later = stack.layers().iter().filter(|layer| layer.info.upto > upto);
@@ -124,19 +129,37 @@ impl<'a> SavedFiles<'a> {
             let has_grown = bytes > saved_bytes + saved_bytes / GROWTH_SHARE;
             let fits = !store.is_short_of_room() && bytes < store.room.spare_bytes() / SPARE_SHARE;
             if (is_old || has_grown) && fits && stack.upto() > Lsn::ZERO {
-                let upto = stack.upto();
                 drop(stack);
-                if save(store, segment, upto).await.is_err() {
-                    return;
+                if write_draft(store, segment, covered).await.is_err() {
+                    break;
                 }
-                let is_same_name = saved.is_some_and(|it| it.upto == upto);
-                if is_same_name {
-                    self.files.remove(&segment.id);
-                }
-                self.replace(segment.id, Some(Saved { upto, bytes })).await;
+                self.drafts.insert(segment.id, Saved { upto: covered, bytes });
                 let Contents { tail, filters, .. } = &mut *segment.contents.lock();
                 filters.mark_restored(&store.filter_room, tail);
             }
+        }
+        self.settle_drafts().await;
+    }
+
+    /// Puts in use the drafts whose slices have reached the layers, and removes those that are no longer wanted.
+    async fn settle_drafts(&mut self) {
+        let (store, segments) = (self.store, self.store.segments());
+        for (id, new) in std::mem::take(&mut self.drafts) {
+            let segment = segments.values().find(|it| it.id == id && !store.is_short_of_room());
+            if segment.is_some_and(|it| it.stack().upto() < new.upto) {
+                self.drafts.insert(id, new);
+                continue;
+            }
+            let draft = draft_name(store, id, new.upto);
+            let name = store.identity.filter_file(id, new.upto);
+            if segment.is_none() || store.disk.rename(&draft, &name).await.is_err() {
+                store.disk.remove(&draft).await.ok();
+                continue;
+            }
+            synced(&store.host, store.disk.sync_names().await).await;
+            // An old file of the same name has just been replaced.
+            self.files.retain(|&other, old| (other, old.upto) != (id, new.upto));
+            self.replace(id, Some(new)).await;
         }
     }
 
@@ -161,18 +184,17 @@ impl<'a> SavedFiles<'a> {
     }
 }
 
-/// Saves the segment's filters as of `upto`, where its layers end or once did.
-async fn save(store: &Store, segment: &Segment, upto: Lsn) -> io::Result<()> {
-    let name = store.identity.filter_file(segment.id, upto);
-    let draft = format!("{name}{DRAFT_SUFFIX}");
+fn draft_name(store: &Store, segment: SegmentId, upto: Lsn) -> String {
+    format!("{}{DRAFT_SUFFIX}", store.identity.filter_file(segment, upto))
+}
+
+/// Writes and syncs the segment's filters as of the durable slice `upto`.
+async fn write_draft(store: &Store, segment: &Segment, upto: Lsn) -> io::Result<()> {
+    let draft = draft_name(store, segment.id, upto);
     let file = store.disk.create(&draft).await?;
-    let mut outcome = write_chunks(store, segment, upto, &*file).await;
-    if outcome.is_ok() {
-        outcome = store.disk.rename(&draft, &name).await;
-    }
-    match outcome {
-        Ok(()) => synced(&store.host, store.disk.sync_names().await).await,
-        Err(_) => _ = store.disk.remove(&draft).await,
+    let outcome = write_chunks(store, segment, upto, &*file).await;
+    if outcome.is_err() {
+        store.disk.remove(&draft).await.ok();
     }
     outcome
 }
