@@ -10,8 +10,7 @@ use ledgerline_protocol::message::{Progress, SegmentReport};
 use rustc_hash::FxHashMap;
 
 use crate::journal::{ENTRY_OVERHEAD, Journal, Linked, NotSaved, Stamp};
-use crate::segment::Segment;
-use crate::segment::tail;
+use crate::segment::{Contents, Segment, tail};
 use crate::store::Store;
 
 /// A flush copies a tail under its lock, so one may not take all the memory.
@@ -254,8 +253,9 @@ impl Intake {
     /// Drops what a longer history annuls (R5). The journal keeps it, and replay drops it again.
     pub fn annul(&mut self, history: &History) {
         for slot in &mut self.slots {
-            let tail = &mut slot.segment.contents.lock().tail;
+            let Contents { tail, filters, .. } = &mut *slot.segment.contents.lock();
             if tail.annul(|lsn| history.is_annulled(lsn)) {
+                filters.after_cut(tail);
                 slot.linked = slot.linked.min(tail.end());
                 slot.segment.set_complete(slot.segment.complete().min(tail.end()));
                 self.store.metrics.annulled.inc();

@@ -55,9 +55,11 @@ pub struct Filters(Option<Series>);
 /// The filters that have been made since the segment last let records pass unseen.
 struct Series {
     filters: ClockMap<PageId, Filter>,
-    /// Each of them has the keys of its page's records up to this slice. It is durable, so no cut
-    /// touches it, and it is never before the tail's base.
+    /// Each of them has the keys of its page's records up to this slice. It is durable, so only a cut that
+    /// loses commits touches it, and it is never before the tail's base.
     covered: Lsn,
+    /// No filter has seen a later slice than this.
+    newest_seen: Lsn,
     /// Counts its recent probes, and is never zero.
     weight: usize,
     idle_flushes: u32,
@@ -250,6 +252,7 @@ impl Filters {
             return;
         }
         let series = self.0.get_or_insert_with(|| Series::new(room.clone(), upto));
+        series.newest_seen = series.newest_seen.max(upto);
         if series.filters.peek(page).is_some_and(|kept| kept.since > upto) {
             return;
         }
@@ -274,6 +277,7 @@ impl Filters {
             tail.read(id, upto, series.covered, &mut later);
         }
         if version.advance(&later, later.len()).is_ok() {
+            series.newest_seen = series.newest_seen.max(upto);
             series.full_leaves.add(id, version);
         }
     }
@@ -294,6 +298,12 @@ impl Filters {
         series.trial.made += 1;
         self.keep((room, tail), page, filter, upto);
         true
+    }
+
+    /// Drops the filters if the tail has lost a slice that was probed, as it may when a recovery loses commits.
+    /// They could lack keys which only that slice removed.
+    pub fn after_cut(&mut self, tail: &Tail) {
+        self.0.take_if(|series| series.newest_seen > tail.end());
     }
 
     /// Takes the filters a step towards the durable slice `upto`. Says whether that was the last.
@@ -330,6 +340,7 @@ impl Series {
         Self {
             filters: ClockMap::default(),
             covered,
+            newest_seen: covered,
             weight: 1,
             idle_flushes: 0,
             trial: Trial::default(),
@@ -357,7 +368,7 @@ impl Series {
                 }
             }
         }
-        self.covered = upto;
+        (self.covered, self.newest_seen) = (upto, self.newest_seen.max(upto));
     }
 
     fn insert(&mut self, page: PageId, filter: Filter) {

@@ -237,3 +237,25 @@ fn a_probe_from_before_a_leaf_was_made_does_not_spoil_its_filter() {
         });
     }
 }
+
+/// Only a recovery that loses commits cuts off a slice at which the writer has probed.
+#[test]
+fn a_filter_denies_no_key_that_only_an_annulled_slice_removed() {
+    simulate(1, 1, async |fleet| {
+        fleet.limits.unfiltered_probes = u64::MAX;
+        fleet.machines[0].kill();
+        fleet.start_and_admit(0).await;
+        let page = PageId(1);
+        let cut = edit_leaf(fleet, page, 0, 100).await;
+        let lost = edit_leaf(fleet, page, 50, 0).await;
+        fleet.durable = cut;
+        fleet.probe(0, (page, KeyHash(7)), lost).await.unwrap();
+
+        fleet.claim().await;
+        fleet.cut(cut).await;
+        fleet.assign(0).await;
+        let head = edit_leaf(fleet, page, 0, 1).await;
+        let key = fleet.model.page(page, cut).key_hashes().next().unwrap();
+        assert_eq!(fleet.probe(0, (page, key), head).await, Ok(true));
+    });
+}

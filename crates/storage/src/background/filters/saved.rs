@@ -152,7 +152,8 @@ impl<'a> SavedFiles<'a> {
             }
             let draft = draft_name(store, id, new.upto);
             let name = store.identity.filter_file(id, new.upto);
-            if segment.is_none() || store.disk.rename(&draft, &name).await.is_err() {
+            let is_wanted = segment.is_some() && !store.known().history.is_annulled(new.upto);
+            if !is_wanted || store.disk.rename(&draft, &name).await.is_err() {
                 store.disk.remove(&draft).await.ok();
                 continue;
             }
