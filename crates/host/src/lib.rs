@@ -12,6 +12,7 @@ mod metrics;
 mod net;
 mod objects;
 pub mod real;
+pub mod slack;
 mod stages;
 mod temporary;
 mod time;
@@ -27,6 +28,7 @@ pub use futures::future::BoxFuture;
 pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};
 pub use net::{HANDSHAKE_LIMIT, Inbox, Link, MAX_MESSAGE_BYTES, Network, Route, Transfer};
 pub use objects::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
+pub use slack::Slack;
 pub use stages::{STAGE_SAMPLE, Stage};
 pub use temporary::write_temporary;
 pub use time::Instant;
@@ -90,6 +92,7 @@ pub struct Host {
     pub runtime: Arc<dyn Runtime>,
     pub network: Arc<dyn Network>,
     pub wire: Wire,
+    pub slack: Slack,
     pub metrics: Metrics,
 }
 
@@ -101,6 +104,12 @@ impl Host {
     /// The same host, on [`Network::urgent`].
     pub fn urgent(&self) -> Host {
         let network = self.network.urgent().unwrap_or_else(|| self.network.clone());
+        Host { network, ..self.clone() }
+    }
+
+    /// The same host, on [`Network::for_this_thread`].
+    pub fn for_this_thread(&self) -> Host {
+        let network = self.network.for_this_thread().unwrap_or_else(|| self.network.clone());
         Host { network, ..self.clone() }
     }
 
