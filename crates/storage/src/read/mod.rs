@@ -131,8 +131,15 @@ fn ask_filter(segment: &Segment, read: ReadPage, key: KeyHash, most_slices: usiz
     filters.may_hold(tail, read.page, key, read.upto)
 }
 
-/// Versions of costly pages. Each is durable, so it stays true whatever happens to its segment.
-pub struct Remembered(Vec<Mutex<Option<(PageId, Version)>>>);
+/// Versions of costly pages. Each is durable, so it stays true whatever happens to its segment, short of a
+/// cut that loses commits. So it is used only under the history that it was read under.
+pub struct Remembered(Vec<Mutex<Option<(RememberedKey, Version)>>>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct RememberedKey {
+    page: PageId,
+    history_len: u32,
+}
 
 impl Default for Remembered {
     fn default() -> Self {
@@ -141,13 +148,13 @@ impl Default for Remembered {
 }
 
 impl Remembered {
-    fn slot(&self, page: PageId) -> &Mutex<Option<(PageId, Version)>> {
+    fn slot(&self, page: PageId) -> &Mutex<Option<(RememberedKey, Version)>> {
         &self.0[(page.0 % REMEMBERED_PAGES as u64) as usize]
     }
 
-    fn get(&self, page: PageId, upto: Lsn) -> Option<Version> {
-        let slot = self.slot(page).lock();
-        let usable = slot.as_ref().filter(|(id, version)| *id == page && version.lsn <= upto);
+    fn get(&self, key: RememberedKey, upto: Lsn) -> Option<Version> {
+        let slot = self.slot(key.page).lock();
+        let usable = slot.as_ref().filter(|(own, version)| *own == key && version.lsn <= upto);
         usable.map(|(_, version)| version.clone())
     }
 }
@@ -345,7 +352,8 @@ async fn read_page<T>(
 ) -> Result<T, Refusal> {
     let ReadPage { group, page, upto, .. } = read;
     let segment = store.segment(group).ok_or(Refusal::TryAnother)?;
-    let known = remembered.get(page, upto);
+    let key = RememberedKey { page, history_len: store.view().history_len };
+    let known = remembered.get(key, upto);
     let (recent, stack) = gather(&segment, read, known.as_ref().map_or(Lsn::ZERO, |it| it.lsn))?;
 
     // Build the page from the layers, which may read the disk.
@@ -374,7 +382,7 @@ async fn read_page<T>(
     };
     let taken = take(&segment, &version.page);
     if applied + recent_bytes >= COSTLY_FOLDS * store.limits.fold_bytes {
-        *remembered.slot(page).lock() = Some((page, version));
+        *remembered.slot(page).lock() = Some((key, version));
     }
     taken
 }

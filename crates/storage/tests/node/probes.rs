@@ -263,7 +263,7 @@ fn a_probe_from_before_a_leaf_was_made_does_not_spoil_its_filter() {
 
 /// Only a recovery that loses commits cuts off a slice at which the writer has probed.
 #[test]
-fn a_filter_denies_no_key_that_only_an_annulled_slice_removed() {
+fn neither_a_filter_nor_a_remembered_page_lacks_a_key_that_only_an_annulled_slice_removed() {
     simulate(1, 1, async |fleet| {
         fleet.limits.unfiltered_probes = u64::MAX;
         fleet.machines[0].kill();
