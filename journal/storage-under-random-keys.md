@@ -54,11 +54,25 @@ A directory without a block device of its own, as on NFS or Btrfs, is written as
 With hedges gone, false positives are a third to a half of the pages that storage rebuilds: 0.013 a payment, beside 0.015 splits. By arithmetic a little over half of them come from a filter's 11 bits for a key, and the rest from keys that a split has taken away.
 The writer reads a leaf just before it splits it, so storage keeps the last eight full leaves of a segment, and applies their records until one splits them.
 
-SPLIT_RESULT
+**The gain has not been shown.** Over 100 s false positives were 0.0108 a payment with it and 0.0115 without, but only a sixth of the leaves were split in that time, and the ledger's saved filters had been made without it.
+A read that is not a probe no longer renews the filter, which took a twentieth of the readers' time.
 
 Fourteen bits a key would take away two thirds of the remainder, for a fifth more memory. That is about 1 µs a payment against 25 GB at 4 TB, and was not built.
 
 A probe from before a split finds the new leaf empty, and gave it a filter of one block, which then passed every key. That is fixed, and a test shows it. It was found by reading, and no run showed a gain.
+
+## After a restart
+A saved file was true as of the layers' end, and left out each filter that had been renewed since. During a wave of splits those are many. After a restart in one, 3.7% of the first second's probes found no filter, and 1% still did after seven.
+More than one in 32 also has the node read whole segments again. A file is now written as of the newest slice that the filters have taken in, and stays a draft until a flush has put that slice in the layers.
+So the rule that no file is ahead of the layers stands, and so does the format. The cost is that a file comes into use up to one flush later.
+
+Keeping each replaced filter until the next flush was the other way. It would have saved the filters from before the splits, with their false positives, and was not built.
+
+## Two caches that outlived a cut
+Filters, and the remembered versions of costly pages, were made as of any slice that a reader named, since that is durable. But a recovery that is told to lose commits can cut such a slice off. A node that took no part in it,
+kept running, and had not yet been told that the slice was durable, then kept both. It could deny a key, or send a page with a lost commit in it.
+This was found by reading, while arguing that a draft is safe. Filters are now dropped by such a cut, and a remembered page counts only under the history that it was read under. It was not tried on real processes.
+A read that is under way at the very moment of the cut could still leave a filter of the lost slice.
 
 ## The CPU
 These runs were flat out with 64 pipelined clients and an archive, in memory. A batch had about 170 payments, as it should at the full rate. Figures are µs a payment over six nodes, and the host's other work moves all columns together by a fifth.
@@ -73,8 +87,11 @@ These runs were flat out with 64 pipelined clients and an archive, in memory. A 
 
 **So the second row's gain is within the noise.** Against the journal's thread, which did not change, flushes took 0 to 10% less, and in a profile the sort fell from 2.7 to 1.8 µs of a total that had nearly halved.
 
+On the disk, in a wave of splits, a page took 280 µs: a quarter to start its 2.3 disk reads, an eighth to apply records, a tenth to index the tail, and a tenth to send it.
+The tail's index is now an array of chains that pages may share, so that adding a record compares nothing.
+
 - **Prefetching a message's filters,** a segment at a time, took a sixth off the look-ups' time in a profile, or 0.5 µs. It was dropped.
-- **Keeping freed memory for 20 s and not for 1** should spare the 4 µs that clearing huge pages took in a profile. In two pairs of runs storage's time fell no more than the writer's, which the setting does not touch there.
+- **Keeping freed memory for 20 s and not for 1** should spare the 3 or 4 µs that clearing huge pages took in a profile. In two pairs of runs storage's time fell no more than the writer's, which the setting does not touch there.
 - **`RWF_DSYNC` in place of a write and a sync** took 83 µs for a frame against 86, and as many sleeps.
 
 ## What still stands in the way
@@ -85,4 +102,4 @@ These runs were flat out with 64 pipelined clients and an archive, in memory. A 
   Widening the wave would let dead data pass half of a segment, and was not tried.
 
 ## Evidence
-EVIDENCE
+The test of the cut failed on the old code, and again with only the filters fixed. The other new tests were not run on the old code.
