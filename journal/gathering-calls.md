@@ -45,6 +45,8 @@ On the aged ledger, with one loop and 9,000 a second, two rounds gave these. The
 
 So 1.5 ms has most of the gain. Its price is 0.5 ms more for the median call, and a millisecond for the last in a gathering.
 
+Flat out on the new ledger nothing shows, in two rounds each. Pipelining clients made 57,000 and 53,000 a second before, and 53,000 and 62,000 after. Plain ones made 30,000 and 36,000, and then 30,000 and 32,000.
+
 **The trap.** Lanes used to open at 16,000 calls a second, or when all loops were 70% busy. A writer that is cold, or short of cores for its other threads, can fall behind with neither.
 It then runs every call by itself, with its own probes and messages, and so stays slow. We met this by chance, in a profile that had no group in it. Lanes now open from 5,300 a second, for 128 clients or more.
 The price is that such a load waits 0.75 ms more on average, even on a writer that has cores to spare.
@@ -54,6 +56,8 @@ The price is that such a load waits 0.75 ms more on average, even on a writer th
   Instead a loop stays attentive for 8 ms after any request outside a group. So a load with many of those gets no naps, and is as it was.
 - **Spreading a link's sessions over the loops.** Every request and reply would cross threads, and take the link's lock there. A group crosses once for all its calls.
 - **A path from the link to the lane and back, without the connection's task.** That is what 3 µs would take. It would be a second way for a reply to leave, beside the outbox, and a second keeper of the session's state and notes. We judged 5 µs not worth that.
+- **One gathering for the whole node.** At 60,000 a second it would make groups of 45 in half the wait. From the table above a group's fixed cost is about 200 µs, so that might save 7 µs, less what crossing threads costs.
+- **Running groups only when no short task is ready.** A call passes through its loop's queue about nine times, and may be behind a group each time. But a group that has been given the turn to commit must not wait, and the loop cannot tell which has.
 - **Deleting a controller.** `Load` and the connection's pause remain. The pause keeps a pipeline whose every call leaves from rehearsing its whole batch for each call, which no rest of a statement prevents while other connections use it well.
   The gateway's own gathering saves packets, and has a documented flag.
 
