@@ -126,6 +126,8 @@ async fn open_target(cluster: Locate, database: &str) -> anyhow::Result<Side> {
     let to = own_conninfo(&observer.cluster, &observer.observe(false).await)?;
     let mut target =
         Side::open("Ledgerline", to.without("dbname").or_default("dbname", database)).await?;
+    // Later connections are retried, and each may have to pass a frozen node during the pause.
+    target.info = target.info.or_default("connect_timeout", "3");
     target.cluster = observer.caller.cluster();
     Ok(target)
 }

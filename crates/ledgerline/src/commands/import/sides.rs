@@ -12,6 +12,8 @@ const RETRY_FOR: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// While an answer is overdue, Ledgerline is asked this often whether its writer has been replaced.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// The source has ended a session that held a lock for too long, as while Ledgerline was failing over.
+const ENDED_AS_STALLED: &str = "25P03";
 /// It rises with each new writer. PostgreSQL has none.
 const EPOCH: &str = "SELECT current_setting('ledgerline.epoch', true)";
 
@@ -57,7 +59,7 @@ impl Side {
             };
             match attempt.await {
                 Err(error)
-                    if is_passing(&error)
+                    if (is_passing(&error) || error.state.as_str() == ENDED_AS_STALLED)
                         && failing_since.get_or_insert_with(Instant::now).elapsed() < RETRY_FOR =>
                 {
                     tokio::time::sleep(RETRY_PAUSE).await;
