@@ -3,7 +3,7 @@
 **Decision.** A lane gathers calls for up to 1.5 ms, or a sixteenth of its clients' turnaround, and its loop reads no socket meanwhile. Lanes open once eight calls come in that time.
 A loop with far more than its share of the calls has other loops run its groups. A loop prefetches the next connection's state while it runs the last one.
 
-**Two aims are missed.** A call over a gateway's link costs the writer 8.5 µs beside its group, and the aim was 3. [One idle client](#one-idle-client) is no faster.
+**Two aims are missed.** A call over a gateway's link costs the writer 8.5 µs beside its group, and the aim was 3. Nothing here made [one idle client](#one-idle-client) faster.
 
 ## The problem
 A cold group had about eight calls, and a loop woke for nearly every request. A gateway's link and all its sessions were on one loop, and a writer of eight cores had only four loops.
@@ -50,6 +50,9 @@ Flat out on the new ledger nothing shows, in two rounds each. Pipelining clients
 **The trap.** Lanes used to open at 16,000 calls a second, or when all loops were 70% busy. A writer that is cold, or short of cores for its other threads, can fall behind with neither.
 It then runs every call by itself, with its own probes and messages, and so stays slow. We met this by chance, in a profile that had no group in it. Lanes now open from 5,300 a second, for 128 clients or more.
 The price is that such a load waits 0.75 ms more on average, even on a writer that has cores to spare.
+
+At full size on a quiet machine, together with the round's other work (915f4421), groups had 16 calls at 60,000 a second, and the loops still took about 60 µs. A writer of eight cores made 128,000 through a gateway, and one client made 866.
+Those were one run each. A gathering of 2.5 ms might save 5 µs more, for a millisecond of the p99. It was not tried there.
 
 ## Options that were not built
 - **A second epoll set for connections that group,** which the loop reads only once in a gathering. Others would then never be delayed. But a pool's connections alternate between calls and other statements, and each change would cost two system calls.
