@@ -94,7 +94,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W1601: acknowledged nodes went on waiting when the right metadata was back](W1601-acknowledged-nodes-waited-though-the-store-was-back.md) | Mended |
 | [W1602: `status` doubted a certain loss, and promised that no disk would be erased](W1602-status-doubted-a-certain-loss.md) | Mended |
 | [N101: A disk that was declared lost or adopted away loses commits if it returns with old metadata](N101-a-disk-that-was-declared-lost-or-adopted-away-loses-commits-if-it-returns-with-old-metadata.md) | **Partly open** |
-| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | **Partly open** |
+| [N103: Metadata from before the upgrade to 0.2.0 is not reliably refused](N103-metadata-from-before-the-upgrade.md) | Mended |
 | [N126: Metadata newer than the disks makes nodes erase their disks](N126-newer-metadata-erases-disks.md) | Mended |
 | [W1603: a loss is shown as old metadata if its only witness dies](W1603-a-witness-that-dies-calls-a-loss-old-metadata.md) | Mended |
 
@@ -302,6 +302,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [J4: one bad bit in a sort's file changed a committed row](J4-a-sorts-file-had-no-checksum.md) | Mended |
 | [N124: a load may end a replica's long read (not shown)](N124-a-load-and-a-replicas-long-read.md) | Not shown |
 | [W9220: a round's bound left out the separators of a tree that grows from one leaf](W9220-a-rounds-bound-left-out-a-new-trees-separators.md) | Mended |
+| [W10400: random keys slow down as the ledger outgrows its cache](W10400-random-keys-slow-down-as-the-ledger-outgrows-its-cache.md) | Mended |
 
 ## Replies that left before they were durable
 | Bug | Status |
@@ -640,7 +641,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [K215: a prepared statement followed a label's name](K215-a-prepared-statement-followed-a-labels-name.md) | Mended |
 | [K216: a replica's sequence was behind its rows](K216-a-replicas-sequence-was-behind-its-rows.md) | Mended |
 | [K220: `DateStyle = 'default'` kept the order](K220-datestyle-default-kept-the-order.md) | Mended |
-| [K221: a cursor returned an unlocked row](K221-a-cursor-returned-an-unlocked-row.md) | **Partly open** |
+| [K221: a cursor returned an unlocked row](K221-a-cursor-returned-an-unlocked-row.md) | Mended |
 | [K254: An empty composite value does not restore from a dump, and some accepted definitions do not restore into PostgreSQL](K254-accepted-definitions-give-dumps-that-fail.md) | **Open** |
 | [W11500: a detached partition kept a check in another order](W11500-a-detached-partition-kept-a-check-in-another-order.md) | Mended |
 | [W11501: an implied cast dropped a domain's collation](W11501-an-implied-cast-dropped-a-domains-collation.md) | Mended |
@@ -824,7 +825,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [L20: a slow consumer that reads and confirms all the time is cut off after a minute, and its slot does not move](L20-slow-consumer-is-cut-off-and-its-slot-never-moves.md) | Mended |
 | [L21: the way back stops at the first update of a keyless table with a `json` column](L21-way-back-stops-at-a-keyless-table-with-json.md) | Mended |
 | [L22: following "Run any on Ledgerline first" for a dropped column stops the import](L22-dropping-a-column-on-ledgerline-first-stops-an-import.md) | Mended |
-| [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | Fixed, for consumers that name a position |
+| [N106: Slots survive a site that is put back](N106-slots-survive-a-site-that-is-put-back.md) | **Partly open** |
 | [N118: A PostgreSQL subscriber is stuck for good if the writer fails as a first copy ends](N118-a-lost-reply-stops-a-subscriber-for-good.md) | Mended |
 | [N130: Writes to the source after `import --finish` are lost unseen](N130-a-write-to-the-source-is-lost-after-the-move.md) | Mended |
 | [N131: The way back does not carry sequences or transaction ids](N131-the-way-back-leaves-sequences-behind.md) | Mended |
@@ -878,34 +879,34 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W7302: a column's grant annuls an operator's `setval`](W7302-a-columns-grant-annuls-an-operators-setval.md) | Mended |
 | [W7303: an aborted import leaves its triggers](W7303-an-aborted-import-leaves-its-triggers.md) | Mended |
 | [W9820: a grant of `CONNECT` opens a source that has moved](W9820-a-grant-of-connect-opens-a-moved-source.md) | Mended |
-| [K207: A source that was moved through a login that is no superuser still takes writes to new tables, and to all after `GRANT CONNECT` if it was read-only before](K207-a-moved-source-still-takes-writes.md) | **Open** |
+| [K207: A source that was moved through a login that is no superuser still takes writes to new tables, and to all after `GRANT CONNECT` if it was read-only before](K207-a-moved-source-still-takes-writes.md) | **Partly open** |
 | [K208: A return left both sides open, or unequal](K208-a-return-left-both-sides-open-or-unequal.md) | Mended |
-| [K217: `import` stores settings from the source's files that the source was not using](K217-import-stores-settings-that-the-source-did-not-use.md) | **Open** |
+| [K217: `import` stores settings from the source's files that the source was not using](K217-import-stores-settings-that-the-source-did-not-use.md) | Mended |
 | [W11603: Import's `pg_dump` went without the TLS that import demands](W11603-pg_dump-went-without-tls.md) | Mended |
-| [W11604: `import … sslmode=verify-full` fails if the source's certificate is from a public authority](W11604-the-manuals-import-fails-with-a-public-authority.md) | **Open** |
-| [W11605: A source with a certificate of X.509 version 1, as PostgreSQL's manual makes it, cannot be reached](W11605-a-source-with-postgresqls-documented-certificate-cannot-be-reached.md) | **Open** |
+| [W11604: `import … sslmode=verify-full` fails if the source's certificate is from a public authority](W11604-the-manuals-import-fails-with-a-public-authority.md) | Mended |
+| [W11605: A source with a certificate of X.509 version 1, as PostgreSQL's manual makes it, cannot be reached](W11605-a-source-with-postgresqls-documented-certificate-cannot-be-reached.md) | **Partly open** |
 | [W11801: A revocation skipped a certificate after a byte order mark](W11801-a-revocation-skipped-a-certificate.md) | Mended |
 | [W11900: An overtaken `--finish` set the sequences back](W11900-an-overtaken-finish-set-the-sequences-back.md) | Mended |
-| [W11901: `import` drops the source's `lc_numeric`, `lc_monetary` and `lc_time` in silence](W11901-import-drops-the-sources-lc-numeric.md) | **Open** |
-| [W11902: `import --finish` passes a column whose collation was changed on the source alone](W11902-finish-passes-a-collation-changed-on-the-source.md) | **Open** |
-| [W11903: After an import from the locale `C`, text search misses stored vectors of text beyond ASCII](W11903-searches-miss-imported-rows-of-a-c-source.md) | **Open** |
-| [W11904: `import` takes the provider `builtin`'s `C.UTF-8` for glibc's, whose classes of letters differ](W11904-import-takes-the-builtin-c-utf8-for-glibcs.md) | **Open** |
+| [W11901: `import` drops the source's `lc_numeric`, `lc_monetary` and `lc_time` in silence](W11901-import-drops-the-sources-lc-numeric.md) | Mended |
+| [W11902: `import --finish` passes a column whose collation was changed on the source alone](W11902-finish-passes-a-collation-changed-on-the-source.md) | Mended |
+| [W11903: After an import from the locale `C`, text search misses stored vectors of text beyond ASCII](W11903-searches-miss-imported-rows-of-a-c-source.md) | Mended |
+| [W11904: `import` takes the provider `builtin`'s `C.UTF-8` for glibc's, whose classes of letters differ](W11904-import-takes-the-builtin-c-utf8-for-glibcs.md) | Mended |
 | [W11905: `--return` granted a revoked `CONNECT` again](W11905-a-return-granted-a-revoked-connect.md) | Mended |
-| [W11906: If a managed login has `CONNECT` with the grant option, `import --finish` shuts nobody out](W11906-a-login-with-the-grant-option-revokes-nothing.md) | **Open** |
-| [W11907: The dump of a database that `import --return` has closed does not restore](W11907-the-dump-of-a-returned-database-does-not-restore.md) | **Open** |
+| [W11906: If a managed login has `CONNECT` with the grant option, `import --finish` shuts nobody out](W11906-a-login-with-the-grant-option-revokes-nothing.md) | Mended |
+| [W11907: The dump of a database that `import --return` has closed does not restore](W11907-the-dump-of-a-returned-database-does-not-restore.md) | Mended |
 | [W11908: The logins of two managed sources became one role](W11908-two-sources-logins-became-one-role.md) | Mended |
 | [W11909: Read-only spelled `true` opened a source that had moved](W11909-read-only-spelled-true-opened-a-moved-source.md) | Mended |
-| [W11910: `import --finish` passes a rule that only the source has](W11910-finish-passes-a-rule-that-only-the-source-has.md) | **Open** |
-| [W11911: Once the schema `ledgerline_closed` is dropped, `import --return` does not grant `CONNECT` again](W11911-return-leaves-the-clients-shut-out-once-the-guard-is-dropped.md) | **Open** |
-| [W11912: `--way-back` makes updates fail on tables without a key that Ledgerline already had](W11912-the-way-back-stops-updates-of-ledgerlines-own-tables.md) | **Open** |
+| [W11910: `import --finish` passes a rule that only the source has](W11910-finish-passes-a-rule-that-only-the-source-has.md) | Mended |
+| [W11911: Once the schema `ledgerline_closed` is dropped, `import --return` does not grant `CONNECT` again](W11911-return-leaves-the-clients-shut-out-once-the-guard-is-dropped.md) | Mended |
+| [W11912: `--way-back` makes updates fail on tables without a key that Ledgerline already had](W11912-the-way-back-stops-updates-of-ledgerlines-own-tables.md) | Mended |
 | [W11913: An import that could not tidy up echoed the way back](W11913-an-untidied-import-echoed-the-way-back.md) | Mended |
 | [W13106: A crash of the source took the move's last commit back](W13106-a-crash-of-the-source-took-the-move-back.md) | Mended |
-| [W13107: `import` moves a source in `LATIN1` or `SQL_ASCII` without a word, though `md5` and `length` then answer otherwise](W13107-import-changes-the-encoding-in-silence.md) | **Open** |
-| [W13108: `import` leaves the source's publications behind in silence](W13108-import-leaves-the-sources-publications-behind-in-silence.md) | **Open** |
-| [W13112: `import --return` hangs with both sides closed if the writer freezes](W13112-a-return-hangs-with-both-sides-closed-if-the-writer-freezes.md) | **Open** |
-| [W13113: A database that `import --return` has closed refuses some changes of roles and databases](W13113-a-database-that-has-returned-refuses-changes-of-roles-and-databases.md) | **Open** |
+| [W13107: `import` moves a source in `LATIN1` or `SQL_ASCII` without a word, though `md5` and `length` then answer otherwise](W13107-import-changes-the-encoding-in-silence.md) | Mended |
+| [W13108: `import` leaves the source's publications behind in silence](W13108-import-leaves-the-sources-publications-behind-in-silence.md) | Mended |
+| [W13112: `import --return` hangs with both sides closed if the writer freezes](W13112-a-return-hangs-with-both-sides-closed-if-the-writer-freezes.md) | Mended |
+| [W13113: A database that `import --return` has closed refuses some changes of roles and databases](W13113-a-database-that-has-returned-refuses-changes-of-roles-and-databases.md) | Mended |
 | [W13114: After a second import of a moved source, `--return` left both sides closed](W13114-a-second-import-spoiled-the-return.md) | Mended |
-| [W13115: Tables from PostgreSQL 18 can refuse writes after an import: a partition loses its parent's identity, and `NOT NULL … NOT VALID` on a row type gets stricter](W13115-imported-tables-of-postgresql-18-refuse-writes-that-it-took.md) | **Open** |
+| [W13115: Tables from PostgreSQL 18 can refuse writes after an import: a partition loses its parent's identity, and `NOT NULL … NOT VALID` on a row type gets stricter](W13115-imported-tables-of-postgresql-18-refuse-writes-that-it-took.md) | Mended |
 | [W13400: A login with a hidden password passed for another server's login with none](W13400-a-hidden-password-passed-for-none.md) | Mended |
 | [W13403: `--accept-loss` closed a database of the same name in another cluster](W13403-accept-loss-closed-a-namesake.md) | Mended |
 | [W13404: `--accept-loss` hung if Ledgerline took logins but could not commit](W13404-accept-loss-hung-on-a-writer-that-cannot-commit.md) | Mended |
@@ -1074,7 +1075,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W8350: any role could end another's session by a revocation](W8350-any-role-ends-a-session-by-a-revocation.md) | Mended |
 | [W8302: an upsert takes a row that a plain view hides](W8302-an-upsert-takes-a-row-that-a-plain-view-hides.md) | Mended |
 | [W3904: a `NOINHERIT` owner inherits `pg_database_owner`](W3904-a-noinherit-owner-inherits-pg-database-owner.md) | Mended |
-| [K224: A node that restarts without its list of revocations, or on an older one, admits revoked keys](K224-a-revoked-key-gets-into-a-restarted-node.md) | **Open** |
+| [K224: A node that restarts without its list of revocations, or on an older one, admits revoked keys](K224-a-revoked-key-gets-into-a-restarted-node.md) | Mended |
 | [K225: By default all machines share one key, which never expires and gives the whole volume](K225-all-machines-share-one-key.md) | **Open** |
 | [K227: The log showed part of a string](K227-the-log-showed-part-of-a-string.md) | Mended |
 | [K229: any role could hold up another's removal](K229-any-role-could-hold-up-anothers-removal.md) | Mended |
@@ -1125,7 +1126,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [O112: no alert fires for a storage node that waits for `adopt`](O112-no-alert-for-a-node-that-waits-for-adopt.md) | Mended |
 | [W1204: the console shows moved and removed nodes as down, and a healthy cluster as unavailable](W1204-console-shows-moved-and-removed-nodes-as-down.md) | Mended |
 | [W4013: status denies that an empty folder ends the wait](W4013-status-denies-that-an-empty-folder-ends-the-wait.md) | Mended |
-| [K206: `declare-lost --config` takes a paused node whose queue of connections is full for a dead one](K206-declare-lost-accepts-a-paused-node.md) | **Open** |
+| [K206: `declare-lost --config` takes a paused node whose queue of connections is full for a dead one](K206-declare-lost-accepts-a-paused-node.md) | Mended |
 | [K257: A console token with `+`, `/` or `=` cannot log in from the page](K257-a-base64-console-token-cannot-log-in.md) | **Open** |
 | [W11610: With the shipped `haproxy.cfg`, every application's machine sends all its reads to the same replica](W11610-every-machines-haproxy-picks-the-same-replica.md) | **Open** |
 | [W11613: With Debian's usual `/etc/hosts`, the shipped PgBouncer file never reaches the shipped HAProxy](W11613-the-shipped-pgbouncer-cannot-reach-the-shipped-haproxy.md) | **Open** |
@@ -1172,7 +1173,6 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | Bug | Status |
 |---|---|
 | [W10302: half a second without etcd can count as a lapse](W10302-half-a-second-without-etcd-can-count-as-a-lapse.md) | **Open** |
-| [W10400: random keys slow down as the ledger outgrows its cache](W10400-random-keys-slow-down-as-the-ledger-outgrows-its-cache.md) | **Open** |
 | [W8553: a cancel waits behind a crowd that fills the port](W8553-a-cancel-waits-behind-a-crowd-that-fills-the-port.md) | **Open** |
 | [N141: The simulator was weakened in 98025f1c](N141-the-simulator-was-weakened-in-98025f1c.md) | **Open** |
 | [N158: The simulator strikes less after seed 31000530 stalled](N158-the-simulator-strikes-less-after-seed-31000530-stalled.md) | **Open** |
@@ -1255,7 +1255,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W11203: a restore to a time lacks commits, if the cluster was a standby then](W11203-a-restore-to-a-time-lacks-commits-after-a-move-back.md) | Mended |
 | [W11204: an old region whose metadata was rebuilt writes beside its successor](W11204-a-region-with-rebuilt-metadata-writes-beside-its-successor.md) | Mended |
 | [W11205: a forced resumption repeats the ids of the region that was lost](W11205-a-forced-resumption-repeats-the-lost-regions-ids.md) | **Partly open** |
-| [W11206: an old region that took no further commit cannot rejoin](W11206-an-idle-old-region-cannot-rejoin.md) | **Partly open** |
+| [W11206: an old region that took no further commit cannot rejoin](W11206-an-idle-old-region-cannot-rejoin.md) | Mended |
 | [W11207: a gateway reads from a stopped region as a node starts](W11207-a-gateway-reads-from-a-stopped-region-as-a-node-starts.md) | Mended |
 | [W11208: `rejoin` waits for ever once the successor has moved on](W11208-rejoin-waits-for-ever-once-the-successor-has-stopped.md) | Mended |
 | [W11608: the feed needs rights that the manual did not give](W11608-the-feed-needs-rights-that-the-manual-does-not-give.md) | Mended |
@@ -1265,9 +1265,9 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13205: the old region writes until its whole backlog is archived](W13205-the-old-region-writes-until-its-whole-backlog-is-archived.md) | Mended |
 | [W13700: an upgraded replica of a standby refuses reads of an idle source](W13700-an-upgraded-replica-of-a-standby-refuses-reads-of-an-idle-source.md) | Mended |
 | [W13701: a forced source on a new timeline never stops its successor](W13701-a-forced-source-on-a-new-timeline-never-stops-its-successor.md) | Mended |
-| [W13702: an upgraded standby takes over beside a resumed source of 0.3.0](W13702-an-upgraded-standby-takes-over-beside-a-resumed-source-of-0.3.0.md) | **Partly open** |
+| [W13702: an upgraded standby takes over beside a resumed source of 0.3.0](W13702-an-upgraded-standby-takes-over-beside-a-resumed-source-of-0.3.0.md) | Mended |
 | [W13703: a source with an emptied bucket is never told of its successor](W13703-a-source-with-an-emptied-bucket-is-never-told-of-its-successor.md) | Mended |
-| [W13704: forcing a successor that was replaced leaves two writers](W13704-forcing-a-replaced-successor-leaves-two-writers.md) | **Partly open** |
+| [W13704: forcing a successor that was replaced leaves two writers](W13704-forcing-a-replaced-successor-leaves-two-writers.md) | Mended |
 | [W13705: over a slow store, a planned move never ends](W13705-over-a-slow-store-a-planned-move-never-ends.md) | Mended |
 
 ## Grouped calls

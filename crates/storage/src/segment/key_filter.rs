@@ -3,7 +3,7 @@
 //! A leaf gets a filter when it is first probed, or when its neighbours are (`background/filters.rs`), or when
 //! a split makes it in a tree that is being probed. The filter then takes in the keys of each later record for the leaf.
 //! Keys are never taken out, so it is true at every point from its start on. It is
-//! made anew whenever the leaf is read, as it is for a false positive, and when the leaf is split (`full_leaves.rs`).
+//! made anew whenever a probe has the leaf read, as a false positive does, and when the leaf is split (`full_leaves.rs`).
 //!
 //! A filter is a cache entry of about a twentieth of its page's size, and nothing relies on keeping it.
 //! Each segment holds its own under its own lock, and all draw on one [`FilterRoom`].
@@ -55,9 +55,11 @@ pub struct Filters(Option<Series>);
 /// The filters that have been made since the segment last let records pass unseen.
 struct Series {
     filters: ClockMap<PageId, Filter>,
-    /// Each of them has the keys of its page's records up to this slice. It is durable, so no cut
-    /// touches it, and it is never before the tail's base.
+    /// Each of them has the keys of its page's records up to this slice. It is durable, so only a cut that
+    /// loses commits touches it, and it is never before the tail's base.
     covered: Lsn,
+    /// No filter has seen a later slice than this.
+    newest_seen: Lsn,
     /// Counts its recent probes, and is never zero.
     weight: usize,
     idle_flushes: u32,
@@ -221,11 +223,14 @@ impl Filters {
         pages.len() > listed
     }
 
-    /// Returns the page's filter, if that has every key which the page had as of `upto`. That slice must have
-    /// left the tail.
+    /// Returns the durable slice up to which the filters have taken in all records, or zero if there are none.
+    pub fn covered(&self) -> Lsn {
+        self.0.as_ref().map_or(Lsn::ZERO, |series| series.covered)
+    }
+
+    /// Returns the page's filter, if that has every key which the page had as of `upto`.
     pub fn true_at(&mut self, page: PageId, upto: Lsn) -> Option<&Filter> {
-        let series = self.0.as_mut()?;
-        assert!(upto <= series.covered, "filters take in a slice before it leaves the tail");
+        let series = self.0.as_mut().filter(|series| upto <= series.covered)?;
         series.filters.peek(page).map(|filter| &*filter).filter(|filter| filter.since <= upto)
     }
 
@@ -235,7 +240,7 @@ impl Filters {
     }
 
     /// Keeps the filter of a page as of the durable slice `upto`, unless records that it would need
-    /// have left the tail meanwhile.
+    /// have left the tail meanwhile, or the page has a filter of a later version.
     pub fn keep(
         &mut self,
         (room, tail): (&Arc<FilterRoom>, &mut Tail),
@@ -247,6 +252,10 @@ impl Filters {
             return;
         }
         let series = self.0.get_or_insert_with(|| Series::new(room.clone(), upto));
+        series.newest_seen = series.newest_seen.max(upto);
+        if series.filters.peek(page).is_some_and(|kept| kept.since > upto) {
+            return;
+        }
         if upto < series.covered {
             let mut later = Changes::default();
             tail.read(page, upto, series.covered, &mut later);
@@ -259,12 +268,16 @@ impl Filters {
     pub fn expect_split(&mut self, tail: &mut Tail, id: PageId, page: &Page, upto: Lsn) {
         let is_wanted = upto >= tail.base() && FullLeaves::wants(page);
         let Some(series) = self.0.as_mut().filter(|_| is_wanted) else { return };
+        if series.filters.peek(id).is_none() {
+            return;
+        }
         let (mut version, mut later) =
             (Version { page: page.clone(), lsn: upto }, Changes::default());
         if upto < series.covered {
             tail.read(id, upto, series.covered, &mut later);
         }
         if version.advance(&later, later.len()).is_ok() {
+            series.newest_seen = series.newest_seen.max(upto);
             series.full_leaves.add(id, version);
         }
     }
@@ -285,6 +298,12 @@ impl Filters {
         series.trial.made += 1;
         self.keep((room, tail), page, filter, upto);
         true
+    }
+
+    /// Drops the filters if the tail has lost a slice that was probed, as it may when a recovery loses commits.
+    /// They could lack keys which only that slice removed.
+    pub fn after_cut(&mut self, tail: &Tail) {
+        self.0.take_if(|series| series.newest_seen > tail.end());
     }
 
     /// Takes the filters a step towards the durable slice `upto`. Says whether that was the last.
@@ -321,6 +340,7 @@ impl Series {
         Self {
             filters: ClockMap::default(),
             covered,
+            newest_seen: covered,
             weight: 1,
             idle_flushes: 0,
             trial: Trial::default(),
@@ -337,17 +357,18 @@ impl Series {
         }
         for (lsn, records) in tail.between(self.covered, upto) {
             for record in tail::records(records) {
-                if let Some(filter) = self.full_leaves.apply(record.page, lsn, record.change) {
+                let after_split = self.full_leaves.apply(record.page, lsn, record.change);
+                // A page that is formatted may have a filter already, which is far too small if it was empty.
+                let new = after_split.or_else(|| self.trees.filter_of_record(lsn, record.change));
+                if let Some(filter) = new {
+                    self.trial.made += u64::from(self.filters.peek(record.page).is_none());
                     self.insert(record.page, filter);
                 } else if let Some(filter) = self.filters.peek(record.page) {
                     filter.add_record(record.change);
-                } else if let Some(filter) = self.trees.filter_of_record(lsn, record.change) {
-                    self.trial.made += 1;
-                    self.insert(record.page, filter);
                 }
             }
         }
-        self.covered = upto;
+        (self.covered, self.newest_seen) = (upto, self.newest_seen.max(upto));
     }
 
     fn insert(&mut self, page: PageId, filter: Filter) {
