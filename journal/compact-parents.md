@@ -66,6 +66,17 @@ The last run filled its cores, and its batches were 25 times as large, which hid
 | 9 MB | 13,345 | 0 | 105 | 116 | 7.7 |
 | 2 MB | 5,115; 4,899 | 1.80 | 202; 227 | 388; 401 | 1.7 |
 
+**Other keys,** on ledgers that the old build had aged, from the eight pipelined clients. The new build had the shorter cells and temporary counters too, and the machine's load was two to three times its cores.
+
+| Keys; cache | The writer's µs, before | After | Unpacks, before; after | Parents read, before; after |
+|---|---|---|---|---|
+| Eight ranges; 12 MB | 107 | 99 | 0.005; 0.004 | 0; 0 |
+| Eight ranges; 5 MB | 137 | 116 | 1.29; 0.01 | 0.01; 0.12 |
+| Rising; 12 MB | 61; 68 | 83; 81; 84 | 0.06; 0.003 | 0; 0 |
+| Rising; 4 MB | 87; 76 | 99; 74 | 0.21; 0.07 | 0; 0.01 |
+
+The rising keys' gap at 12 MB is not explained. Storage's CPU rose with it, the counts were the same, and a profile put about 5 µs in the cache and the pages, so it may be the machine's load.
+
 **The census.** The writer had 140,463 leaves under 417 parents. Their cells took 15.8 bytes each, and their frames 17.3. The table of prepaid room adds 2.
 So 4 TB of leaves need 9.4 GB by arithmetic. Larger trees have separators a byte or two longer, and other leaves keep a twelfth of the cache. The manual asks for the share that was seen to cost nothing.
 
