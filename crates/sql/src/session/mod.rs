@@ -45,6 +45,7 @@ pub(crate) use crate::monitor::TreeEvent;
 pub use crate::monitor::{Blocker, Overview, TableSize, TopStatement, Waiter};
 pub use crate::replication::SlotUpkeep;
 pub use crate::replication::subscriber::Launcher;
+pub use crate::replication::subscriber::site::Home;
 pub(crate) use crate::settings::set::{node_text, option_text};
 pub(crate) use crate::statement::plan_cache::statement::Statement;
 pub use backend::{
@@ -171,6 +172,17 @@ impl Session {
         if self.cx.session.backend.take_old_transaction() && self.cx.transaction.is_open {
             self.cx.txn.release_old_view();
         }
+    }
+
+    /// Lists what the connection reads of the session whenever it is woken.
+    pub fn add_waiting_working_set(&self, set: &mut WorkingSet) {
+        let state = &self.cx.session;
+        set.add(&self.block);
+        set.add(&self.cx.transaction.is_open);
+        set.add(&state.listener);
+        set.add(&state.settings);
+        set.add(&state.settings.idle_session_timeout);
+        state.backend.client.add_idle_working_set(set);
     }
 
     /// Lists the memory that a short request touches, beyond the [`Backend`], so that the
