@@ -59,6 +59,9 @@ const READ_TIMEOUT: Duration = Duration::from_secs(15);
 const LATE_FACTOR: u32 = 3;
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
+/// Answers from filters would make every page from a disk look late, and the budget for hedges would be spent
+/// before the slow ones need it. So pages' own times count too, up to this, since the last page may be long past.
+const MOST_PATIENCE_FOR_DISKS: Duration = Duration::from_millis(10);
 /// A read leaves a silent node after this much further time, even if the budget is spent.
 const MOST_SILENCE: Duration = Duration::from_millis(50);
 /// A request is taken for lost, and no longer counts as outstanding, after this much further time.
@@ -120,6 +123,8 @@ pub struct Reads {
     budget: HedgeBudget,
     /// The moving average of the time from a request to the answer that ended its read.
     usual_latency: Duration,
+    /// The same for the answers that were pages.
+    usual_page_latency: Duration,
     next_lateness_check: Instant,
     next_expiry: Instant,
 }
@@ -157,6 +162,7 @@ impl Reads {
             probing_score: 0,
             budget: HedgeBudget::default(),
             usual_latency: LEAST_PATIENCE,
+            usual_page_latency: Duration::ZERO,
             next_lateness_check: Instant::default(),
             next_expiry: Instant::default(),
         }
@@ -275,8 +281,10 @@ impl Reads {
         match answer {
             Ok(fetched) if is_apt(&fetched) => {
                 let latency = now.since(sent.map_or(request.began, |sent| sent.at));
-                self.usual_latency = (self.usual_latency * 63 + latency.min(MOST_PATIENCE)) / 64;
+                let averaged = |usual: Duration| (usual * 63 + latency.min(MOST_PATIENCE)) / 64;
+                self.usual_latency = averaged(self.usual_latency);
                 if matches!(fetched, Fetched::Page(_)) {
+                    self.usual_page_latency = averaged(self.usual_page_latency);
                     self.budget.earn_for_read();
                 }
                 return self.pending.end(now, id, Ok(fetched));
@@ -370,7 +378,8 @@ impl Reads {
     }
 
     fn patience(&self) -> Duration {
-        (self.usual_latency * LATE_FACTOR).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+        let for_disks = MOST_PATIENCE_FOR_DISKS.min(self.usual_page_latency * LATE_FACTOR);
+        for_disks.max(self.usual_latency * LATE_FACTOR).clamp(LEAST_PATIENCE, MOST_PATIENCE)
     }
 
     fn expire(&mut self, now: Instant, actions: &mut Actions) {

@@ -438,6 +438,41 @@ fn a_probe_that_fails_never_passes_for_an_absent_key() {
 }
 
 #[test]
+fn beside_many_quick_probes_the_hedges_go_to_the_few_pages_that_are_slow() {
+    let mut fleet = Fleet::new(STEP);
+    let (mut answers, mut asked) = (BTreeMap::new(), BTreeSet::new());
+    for step in 0..50_000 {
+        fleet.begin_probes(GROUPS.into(), ProbeDepth::Filter);
+        if step % 10 == 0 {
+            fleet.begin(false);
+        }
+        fleet.poll();
+        // A disk takes 3 ms, but the first copy that is asked for one page in a hundred takes 100.
+        for (&id, node) in &mut fleet.nodes {
+            for (read, key) in node.queue.drain(..) {
+                let is_slow = key.is_none() && asked.insert(read.id) && asked.len() % 100 == 0;
+                let (fetched, delay) = match key {
+                    Some(_) => (Fetched::Absent, STEP),
+                    None if is_slow => (Fetched::Page(Page::zeroed()), 100 * MILLISECOND),
+                    None => (Fetched::Page(Page::zeroed()), 3 * MILLISECOND),
+                };
+                answers.insert((fleet.now + delay, id, read.id), fetched);
+            }
+        }
+        fleet.now = fleet.now + STEP;
+        while let Some(answer) = answers.first_entry().filter(|it| it.key().0 <= fleet.now) {
+            let ((_, node, id), fetched) = answer.remove_entry();
+            fleet.finished.extend(fleet.reads.handle_answer(fleet.now, node, id, Ok(fetched)));
+        }
+        // Patience is learnt from the first pages.
+        if step == 10_000 {
+            fleet.finished.clear();
+        }
+    }
+    assert!(fleet.longest_wait() < 20 * MILLISECOND, "{:?}", fleet.longest_wait());
+}
+
+#[test]
 fn page_reads_go_to_the_homes_only_while_the_node_mostly_probes() {
     let mut fleet = Fleet::new(STEP);
     let homes = probe_each_group(&mut fleet);
