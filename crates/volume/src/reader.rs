@@ -280,10 +280,13 @@ impl Recipient for Awaited<Page> {
 }
 
 impl Pages for Reader {
+    /// The cache's misses come by `request`. These reads go around it, and are nearly all scans'.
     fn read(&self, page: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
         let (sender, outcome) = oneshot::channel();
         let recipient = Box::new(Awaited(sender));
-        self.enqueue(Wanted::Page(PageRequest { page, at, is_urgent: false, recipient }));
+        let (now, mut state) = (self.0.host.now(), self.0.state.lock());
+        state.reads.handle_scan_request(now, PageRequest { page, at, is_urgent: false, recipient });
+        self.unlock_and_wake_sender(state);
         Box::pin(async { outcome.await.unwrap_or(Err(ReadError::Abandoned)) })
     }
 

@@ -5,7 +5,7 @@
 //! and above all about not adding to an overload:
 //!
 //! - A storage node has a bounded number of requests outstanding. Other reads wait here, in order,
-//!   where they cost nothing and can still be dropped.
+//!   where they cost nothing and can still be dropped. Scans wait apart, and take turns with the rest.
 //! - A late read is *hedged*, that is, also sent to another copy, but only within a budget.
 //! - Once every copy has been asked, the read backs off before it starts again.
 //!
@@ -107,6 +107,10 @@ pub struct Reads {
     first_queue: VecDeque<u64>,
     /// The other reads that wait for room at a copy. May name reads that have ended.
     second_queue: VecDeque<u64>,
+    /// The same for scans' reads, of which there may be thousands.
+    scan_queue: VecDeque<u64>,
+    /// The last read to leave one of those two queues was not a scan's.
+    is_scans_turn: bool,
     /// The probes that have not been sent yet. May name reads that have ended.
     probe_queue: VecDeque<u64>,
     /// The probes of filters that wait for the next round. May name reads that have ended.
@@ -153,6 +157,8 @@ impl Reads {
             pending: Pending::new(last_id),
             first_queue: VecDeque::new(),
             second_queue: VecDeque::new(),
+            scan_queue: VecDeque::new(),
+            is_scans_turn: false,
             probe_queue: VecDeque::new(),
             gathered: VecDeque::new(),
             next_round: Instant::default(),
@@ -200,6 +206,7 @@ impl Reads {
     pub fn has_queued(&self) -> bool {
         !self.first_queue.is_empty()
             || !self.second_queue.is_empty()
+            || !self.scan_queue.is_empty()
             || !self.probe_queue.is_empty()
             || !self.waiting_probes.is_empty()
             || !self.gathered.is_empty() && !self.is_gathering
@@ -259,6 +266,12 @@ impl Reads {
         queue.extend(self.pending.begin(now, request));
         self.probing_score =
             self.probing_score.saturating_add(points).clamp(-MAX_PROBING_SCORE, MAX_PROBING_SCORE);
+    }
+
+    /// Begins one of many reads that one statement makes, so that others need not wait for them all.
+    pub fn handle_scan_request(&mut self, now: Instant, request: PageRequest) {
+        self.probing_score = (self.probing_score - PROBES_PER_READ).max(-MAX_PROBING_SCORE);
+        self.scan_queue.extend(self.pending.begin(now, Wanted::Page(request)));
     }
 
     /// Takes in a copy's answer, and returns the request if that ends it.
@@ -331,11 +344,7 @@ impl Reads {
             self.backing_off.pop_first();
             self.first_queue.push_back(id);
         }
-        while let Some(&id) = self.first_queue.front().or(self.second_queue.front())
-            && self.try_send(now, id, actions)
-        {
-            self.first_queue.pop_front().or_else(|| self.second_queue.pop_front());
-        }
+        self.send_queued(now, actions);
         self.send_waiting_probes(now, actions);
         let begins_round = now >= self.next_round && !self.gathered.is_empty();
         if begins_round {
@@ -354,6 +363,26 @@ impl Reads {
         let next_retry = self.backing_off.first().map_or(self.next_expiry, |&(due, _)| due);
         let for_reads = (self.pending() > 0).then(|| self.next_lateness_check.min(next_retry));
         for_reads.into_iter().chain(self.is_gathering.then_some(self.next_round)).min()
+    }
+
+    /// Sends the reads that wait for room, in their order, until one has to go on waiting.
+    fn send_queued(&mut self, now: Instant, actions: &mut Actions) {
+        while let Some(&id) = self.first_queue.front() {
+            if !self.try_send(now, id, actions) {
+                return;
+            }
+            self.first_queue.pop_front();
+        }
+        loop {
+            let is_scan =
+                self.second_queue.is_empty() || self.is_scans_turn && !self.scan_queue.is_empty();
+            let next = if is_scan { self.scan_queue.front() } else { self.second_queue.front() };
+            if !next.copied().is_some_and(|id| self.try_send(now, id, actions)) {
+                return;
+            }
+            if is_scan { &mut self.scan_queue } else { &mut self.second_queue }.pop_front();
+            self.is_scans_turn = !is_scan;
+        }
     }
 
     /// Sends the probes whose node has room for them by now, or is no longer worth waiting for.

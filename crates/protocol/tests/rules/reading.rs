@@ -254,6 +254,33 @@ fn a_queued_read_is_passed_by_an_urgent_one_and_dropped_if_nobody_waits() {
 }
 
 #[test]
+fn scans_and_other_reads_take_turns_so_that_neither_waits_for_all_of_the_others() {
+    for (scanned, others) in [(5000, 10), (10, 5000)] {
+        let mut fleet = Fleet::new(MILLISECOND);
+        let scan = |fleet: &mut Fleet| {
+            for page in (0..scanned).map(|it| PageId(6000 + it % 2000)) {
+                let tails = Tails { lsn: Lsn(1), groups: vec![Lsn(1); GROUPS as usize] };
+                let (at, recipient) =
+                    (ReadPoint(tails.into()), Box::new(Client(Arc::new(true.into()))));
+                let request = PageRequest { page, at, is_urgent: false, recipient };
+                fleet.reads.handle_scan_request(fleet.now, request);
+            }
+        };
+        let read = |fleet: &mut Fleet| (0..others).for_each(|_| _ = fleet.begin(false));
+        let (many, few): (&dyn Fn(&mut Fleet), &dyn Fn(&mut Fleet)) =
+            if scanned > others { (&scan, &read) } else { (&read, &scan) };
+        many(&mut fleet);
+        fleet.poll();
+        few(&mut fleet);
+        fleet.sent.clear();
+        fleet.run(0, 2000 * MILLISECOND);
+        let is_scanned = |&&(_, _, page): &&(_, _, PageId)| page.0 >= 6000;
+        assert_eq!(fleet.sent[..20].iter().filter(is_scanned).count(), 10);
+        assert_eq!(fleet.reads.pending(), 0);
+    }
+}
+
+#[test]
 fn refused_reads_back_off_at_different_times_and_fail_in_the_end() {
     let mut fleet = Fleet::new(STEP);
     fleet.refuse_all(Refusal::TryAnother);
