@@ -3,14 +3,12 @@
 //! A batch costs nearly every storage node a message, a wake-up and an fsync. So the more transactions are
 //! waiting for storage the longer one stays open, while a few clients are not held up at all. Where storage
 //! is slow to answer, what those cost is dearer and a wait is less felt, so batches may be up to twice as large.
-//! And a batch lasts at least a round of the node's slack, which its clients do not notice (`host::slack`).
+//! And while the node's clients have slack, a dozen transactions are enough for a whole round (`host::slack`).
 
 use std::time::Duration;
 
 use ledgerline_host::slack;
 
-/// A batch reaches six nodes or more, and costs each an fsync, which counts as a second message.
-const LEAST_MESSAGES: usize = 12;
 const PER_TRANSACTION: Duration = Duration::from_micros(10);
 /// The longest that a batch lingers while storage is quick.
 const USUAL_LONGEST: Duration = Duration::from_millis(2);
@@ -24,7 +22,7 @@ pub(super) const SLOWEST_STORAGE: Duration = Duration::from_millis(8);
 /// The limits of one batch.
 #[derive(Clone, Copy)]
 pub(super) struct Lingering {
-    shortest: Duration,
+    slack: Duration,
     longest: Duration,
     pub full_rows: usize,
 }
@@ -32,17 +30,18 @@ pub(super) struct Lingering {
 impl Lingering {
     /// `storage_wait` is how long recent batches took to become durable.
     pub fn new(storage_wait: Duration, slack: Duration) -> Self {
-        let shortest = slack::round(slack, LEAST_MESSAGES);
         let for_storage = storage_wait.min(SLOWEST_STORAGE) / BATCHES_IN_FLIGHT;
-        let longest = USUAL_LONGEST.max(for_storage).max(shortest);
+        let longest = USUAL_LONGEST.max(for_storage).max(slack::round(slack, usize::MAX));
         let full_rows = USUAL_FULL_ROWS as u128 * longest.as_micros() / USUAL_LONGEST.as_micros();
-        Self { shortest, longest, full_rows: full_rows as usize }
+        Self { slack, longest, full_rows: full_rows as usize }
     }
 
     /// The time from the last batch's closing to this one's, unless it is full sooner.
     pub fn time(self, waiting_transactions: u64) -> Duration {
         let waiting = u32::try_from(waiting_transactions).unwrap_or(u32::MAX);
-        (PER_TRANSACTION * waiting).clamp(self.shortest, self.longest)
+        // Each transaction would otherwise cost messages of its own. So a lone one uses no slack of the readers.
+        let by_slack = slack::round(self.slack, waiting as usize);
+        self.longest.min(PER_TRANSACTION * waiting).max(by_slack)
     }
 }
 
@@ -60,9 +59,10 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_uses_the_clients_slack_however_few_of_them_wait() {
+    fn a_batch_uses_the_clients_slack_unless_few_of_them_commit() {
         let lingering = Lingering::new(Duration::from_millis(1), Duration::from_millis(3));
-        assert_eq!([1, 5000].map(|waiting| lingering.time(waiting).as_millis()), [3, 3]);
+        let micros = [1, 12, 5000].map(|waiting| lingering.time(waiting).as_micros());
+        assert_eq!(micros, [250, 3000, 3000]);
         assert_eq!(lingering.full_rows, 1050);
     }
 }
