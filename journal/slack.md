@@ -47,8 +47,8 @@ Waits varied twofold between equal runs, so only counts and CPU are given. 600 c
 | Storage's network and journal threads, µs | 129; 132 | 145; 146 | 121; 121 |
 
 **At this rate the writer as a whole gained next to nothing.** Its SQL threads took 4 to 8 µs more with slack, and the machine's speed drifted by as much as the leader's own links saved: storage, which they do not touch, differs by 7%.
-Probes gained little, since a single lane already sent one group in a millisecond or so. With several lanes they would leave 4,000 times a second without the rule.
-The leader's own links save about two and a half wake-ups and 100 µs for each batch, which is under 1 µs a payment at the full rate.
+Probes gained little, since two lanes made only some 1,300 groups a second. Six lanes would send 4,000 rounds a second without the rule.
+The leader's own links save about four wake-ups and 100 µs for each batch, which is under 1 µs a payment at the full rate.
 
 **One entry for a group's probes** removes an allocation, two reference counts, a lock and a histogram's update from each probe. It was not timed by itself. Afterwards, choosing copies and taking answers cost about 3 µs a payment.
 
@@ -57,12 +57,12 @@ The leader's own links save about two and a half wake-ups and 100 µs for each b
 
 | Two runs each | With slack | Without |
 |---|---|---|
-| The replica's questions a second, from its messages | 540; 540 | About 1,100 |
-| The writer's thread for them, ms a second | 64; 63 | 198; 282 |
+| The writer's messages a second | 3,500; 3,600 | 7,500; 10,000 |
+| Its thread for questions and echoes, ms a second | 64; 63 | 198; 282 |
 | Look-ups' p50, ms | 4.0; 3.7 | 6.6; 4.1 |
 
 The runs without slack also fell back on the writer's echoes, as a replica does for 10 s after one late round of its own. That explains part of the difference. In two other pairs, on saturated cores, the p50 was twice as long with slack as without, and so were the payments'.
-The cost follows the questions and not the look-ups: about 100 µs each. So 100,000 look-ups a second should cost the writer a tenth of a core on two replicas, **and most of a core on fifteen.**
+The cost follows the questions and not the look-ups: about 100 µs for each of some 520 a second. So 100,000 look-ups a second should cost the writer a tenth of a core on two replicas, **and most of a core on fifteen.**
 
 ## The tail
 - **Hedges went to the wrong pages.** One average served all answers, and filters give nearly all of a busy writer's. So every page from a disk looked late, and the budget was spent before a slow one needed it.

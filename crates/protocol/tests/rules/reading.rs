@@ -267,8 +267,8 @@ fn scans_and_other_reads_take_turns_so_that_neither_waits_for_all_of_the_others(
             }
         };
         let read = |fleet: &mut Fleet| (0..others).for_each(|_| _ = fleet.begin(false));
-        let (many, few): (&dyn Fn(&mut Fleet), &dyn Fn(&mut Fleet)) =
-            if scanned > others { (&scan, &read) } else { (&read, &scan) };
+        let [many, few]: [&dyn Fn(&mut Fleet); 2] =
+            if scanned > others { [&scan, &read] } else { [&read, &scan] };
         many(&mut fleet);
         fleet.poll();
         few(&mut fleet);
