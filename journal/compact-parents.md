@@ -87,8 +87,10 @@ So 4 TB of leaves need 9.4 GB by arithmetic. Larger trees have separators a byte
 - **That installing pages holds up the threads that deliver probes' answers.** It takes 10 µs for each miss, with making room. While the parents fit that is 0.3 µs a payment, so it stays there.
 
 ## What stands in the way
-- **A 512th of the ledger is 16 bytes a leaf, and about half of the parents fit in that.** The rate falls smoothly, but the writer's CPU doubles and storage's rises 3.4 times.
+- **A 512th of the ledger is 16 bytes a leaf, and about half of the parents fit in that.** In the small runs the writer's CPU doubled, and storage's rose 3.4 times.
   A parent's read took some 30 µs of the writer and over 100 of storage, where a fifth went to applying the page's records and much of the rest to threads' hand-offs and sockets. Only the denser form would avoid those reads.
+- **At full size, a cache of about a 780th collapsed.** One run had 9 MB for 7 GB, and 2,500 clients who offered 60,000 a second. It made 8,000, at 653 µs of the writer and 1,283 of storage.
+  A payment read 5.6 parents, each in a message of its own, and the calls had stopped running in groups. That was before packed pages paid the toll, and before later changes to grouping. With 36 MB a later build held the rate, and missed no parent.
 - **The applier reads a parent again if more are in flight than fit.** That was 0.002 reads a payment with a few payments under way, 0.4 with 64, and 1.06 with 600. In that last run a round's pins overdrew the cache:
   it averaged 1.9 MB of 2, and one sample had 2.4. In a cache of gigabytes a round pins a negligible share.
 - **Holes in the heap were not measured.** Frames now have several sizes, and the cache is charged for the frames alone.

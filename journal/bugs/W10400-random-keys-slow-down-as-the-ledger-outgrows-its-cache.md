@@ -12,7 +12,7 @@ So a payment swapped three or four of them, at 49 µs each. Twenty of those were
 An inner page is held without its free space, and is searched and changed in that form. If they still do not fit, they age faster instead of the clock turning faster, and a missing one costs one read.
 Shorter cells in the parents came at the same time. Together they let a cache of a 274th of the ledger run as fast as a large one. [The design, and the measurements](../compact-parents.md).
 
-A cache can still be too small, and then each missing parent costs a read: [sizing](../../docs/operate/sizing.md#database-nodes) has the rule. These runs were on one machine.
+A cache can still be too small, and then each missing parent costs a read: [sizing](../../docs/operate/sizing.md#database-nodes) has the rule. At a 780th of the ledger the rate still collapsed. These runs were on one machine.
 
 ## Tests
 In `crates/engine/tests/engine/compact.rs`. Each was seen to fail with its part of the fix taken out.
