@@ -126,8 +126,10 @@ impl Merger<'_> {
             }
             let FullLeaf { place, ref key, is_checked, least_room, .. } = leaf;
             let effect = Effect::of_no_edits(&page, is_checked);
-            // An unchecked row may have replaced a cell, so its leaf may not be growing at all.
-            let tolerance = if is_checked { FORGOTTEN_BYTES } else { ROUNDING_BYTES };
+            // An unchecked row may have replaced a cell, so its leaf may not be growing at all. And a leaf
+            // that was only packed cost no read.
+            let was_read = self.cache.peek(id, |frame| frame.was_fetched()) == Some(true);
+            let tolerance = if is_checked && was_read { FORGOTTEN_BYTES } else { ROUNDING_BYTES };
             if page.used() + least_room + tolerance > CAPACITY {
                 tracing::debug!("splitting a leaf ahead");
                 self.restructure(Open { place, key, is_checked }, &page, &[], effect, true).await?;
