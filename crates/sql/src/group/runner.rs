@@ -33,6 +33,9 @@ const MAX_PARKED: Duration = Duration::from_millis(400);
 /// A cold row that no rehearsal has named costs its call a round trip, unless the call is run before it is parked. That
 /// run is worth its cost once one call in so many has such a row.
 const CALLS_PER_HIDDEN_KEY: usize = 4;
+/// One connection's calls wait for each other, so a deeper pipeline nearly always has some call that waits for a disk.
+/// To let the others overtake it would only add round trips and waves.
+const MAX_DEPTH_TO_OVERTAKE: usize = 4;
 /// How soon the parked calls leave if one of them is canceled, or nears its timeout.
 const INTERRUPT_POLL: Duration = Duration::from_millis(20);
 
@@ -172,8 +175,8 @@ impl GroupRunner {
         }
         let is_read_only = !is_writer || self.statements.iter().all(|it| !it.needs.modifies);
         self.group.begin(&mut cx.txn, is_read_only)?;
-        // One connection's calls wait for each other anyway, and a second round trip would halve its rate.
-        if self.calls.callers.len() > 1 {
+        let callers = self.calls.callers.len();
+        if callers > 1 && self.calls.transactions.len() <= callers * MAX_DEPTH_TO_OVERTAKE {
             self.group.let_calls_overtake();
         }
         // This catalog is no older than the group's snapshot, and those of the statements are no newer.

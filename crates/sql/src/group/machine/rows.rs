@@ -206,6 +206,8 @@ impl<'c> Machine<'c> {
                         return Ok(());
                     }
                     Mode::Scouting => self.group.read_cached()?,
+                    // A key with the time in it is new in each run. If only the check found its leaf cold, all would run again.
+                    Mode::Real if self.group.has_found_cold_rows() => self.group.read_cached()?,
                     Mode::Real => {}
                 }
                 self.group.write_unlocked(row, holder.map(|_| &[][..]))
