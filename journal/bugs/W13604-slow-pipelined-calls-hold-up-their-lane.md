@@ -8,7 +8,8 @@ Found by a model that tested the fixes of grouped calls.
 An ordinary connection that computes for 2 ms loses its loop to another thread, and holds up nobody. A statement was kept out of groups only after 32 bad ones, which at that pace takes many seconds.
 
 **Fix.** A pass that has lasted 2 ms begins to meter the thread's CPU time (`Meter` in `sql/src/group/limits.rs`). A connection may use half a millisecond for each call, and 2 ms more.
-Beyond that its later calls leave, and it runs its next 256 requests by itself. So the lane runs about two in 256 of such calls.
+Beyond that its later calls leave, and it runs its next 256 requests by itself. So the lane runs about three in 256 of such calls.
+It takes two long readings. The first version acted on one, and on a crowded virtual machine it once took payments of some microseconds for slow.
 
 We rejected two other designs without building them. Time by the wall clock would empty groups whenever the machine is crowded. Running one slow call in each wave would still make each short call wait for one.
 

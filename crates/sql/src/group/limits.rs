@@ -48,7 +48,9 @@ impl Meter {
         let time = clock_gettime(ClockId::ThreadCPUTime);
         let now = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
         let used = now - self.last.replace(now).unwrap_or(now);
-        excess.0 = (excess.0 + used).saturating_sub(TIME_FOR_CALL * calls as u32);
+        // One reading alone is never too much, since it may include an interrupt, or time that a hypervisor took.
+        let (due, most) = (TIME_FOR_CALL * calls as u32, UNMETERED_TIME);
+        excess.0 = (excess.0 + used.min(due + most)).saturating_sub(due);
         excess.0 > UNMETERED_TIME
     }
 }
