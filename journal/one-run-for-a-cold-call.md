@@ -56,7 +56,7 @@ The ledger had 0.5 GB and random keys, the cache 12 MB, and 600 plain clients of
 
 The last column's build also had other changes, to the cache and to storage. **The writer's CPU did not measurably fall:** the second wave costs about what the middle run did. Nothing here ran on a disk, where the waits matter.
 
-The simulator's groups now let calls overtake. It passed 150 cold and 150 grouped seeds, with 660 probes left in doubt. The planted bug that takes "maybe" for absent has not been run.
+The simulator's groups now let calls overtake. It passed 150 cold and 150 grouped seeds, with 660 probes left in doubt. A planted bug that takes "maybe" for absent failed 4 of the first 40 cold seeds, which pass without it.
 
 ### Other schemas
 Four of `workloads/aged` were run once, with a million rows, a cache of 8 MB and 4,000 calls a second. All held that rate, and no gap stood out at so small a size.
