@@ -38,7 +38,7 @@ use crate::fleet::catch_up::Budget;
 use crate::fleet::membership::Changes;
 use crate::fleet::promptness::Promptness;
 use crate::fleet::repair::{Repair, RepairPolicy};
-use crate::fleet::roster::{Roster, Verdict};
+use crate::fleet::roster::{Roster, SLOW_FSYNC, Verdict};
 use crate::fleet::standby::Standbys;
 use crate::history::KEPT_CUTS;
 use crate::message::{AssignmentId, Boot, Fence, Progress, Reply, ReplyBody, RequestBody};
@@ -491,6 +491,11 @@ impl Leader {
                 }
                 self.note_durable(ack.durable);
                 self.roster.note(now, from, &ack);
+                if let Some(relays) = &mut self.relays
+                    && u128::from(ack.health.fsync_micros) > SLOW_FSYNC.as_micros()
+                {
+                    relays.handle_slow_disk(from);
+                }
                 self.witnesses.handle_reply(from, ack.boot.number, stored);
                 self.rounds.handle_echo(now, ack.round);
                 // The next full heartbeat asks for whatever is left out here.

@@ -168,6 +168,14 @@ impl Relays {
         }
     }
 
+    /// Notes that the node's disk has been slow. That explains its silence, so a detour that the silence began
+    /// would only cost the leader messages, for long after the disk has recovered.
+    pub fn handle_slow_disk(&mut self, node: NodeId) {
+        if self.detours.remove(&node).is_some() {
+            tracing::debug!(?node, "ending a detour, since the disk was to blame");
+        }
+    }
+
     /// Whether the node's relay has answered for `patience` without it. To a leader that is slow
     /// to read, they are late together, and sending to each directly would only slow it more.
     fn is_behind_its_relay(&self, node: NodeId, patience: Duration) -> bool {
