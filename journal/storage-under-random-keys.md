@@ -68,11 +68,8 @@ So the rule that no file is ahead of the layers stands, and so does the format. 
 
 Keeping each replaced filter until the next flush was the other way. It would have saved the filters from before the splits, with their false positives, and was not built.
 
-## Two caches that outlived a cut
-Filters, and the remembered versions of costly pages, were made as of any slice that a reader named, since that is durable. But a recovery that is told to lose commits can cut such a slice off. A node that took no part in it,
-kept running, and had not yet been told that the slice was durable, then kept both. It could deny a key, or send a page with a lost commit in it.
-This was found by reading, while arguing that a draft is safe. Filters are now dropped by such a cut, and a remembered page counts only under the history that it was read under. It was not tried on real processes.
-A read that is under way at the very moment of the cut could still leave a filter of the lost slice.
+With drafts, 0.2% of the first second's probes found no filter, and 0.1% after seven. The run before that restart was 5 s longer, and the build had other changes too.
+Arguing that a draft is safe also turned up [an old bug](bugs/W14900-filters-and-remembered-pages-outlive-a-cut.md).
 
 ## The CPU
 These runs were flat out with 64 pipelined clients and an archive, in memory. A batch had about 170 payments, as it should at the full rate. Figures are µs a payment over six nodes, and the host's other work moves all columns together by a fifth.
@@ -98,8 +95,10 @@ The tail's index is now an array of chains that pages may share, so that adding 
 - **The profile is flat.** No function has more than 4% of it. Six copies each sort, write and merge every record, which is a third of the whole, and only fewer records would cut that much.
 - **Small batches.** With 8 payments to a batch the same build took 164 µs, of which the network and the journal had 116. A message costs a node about 40 µs here, and a frame on the disk 85 more.
 - **The first run after a load** has no filters, and must read the whole ledger once to make them. Here a twelfth of the first ten seconds' probes read their pages.
+- **Each slice locks its tail, and is appended to it, on six copies.** With many groups most records are slices of their own, and at full size the function that does this had 7.6% of storage's time.
 - **The bottom layers are rewritten in a wave.** On this ledger that began after 2.5 million payments, and merges then wrote three to five times what the log did. Their allowance bounds that at about 290 MB a second for six nodes at the full rate.
   Widening the wave would let dead data pass half of a segment, and was not tried.
 
 ## Evidence
-The test of the cut failed on the old code, and again with only the filters fixed. The other new tests were not run on the old code.
+The simulator passed 200 seeds with random keys. With a split's filter made from the page as it was before the split's record, it failed at the seventh of them.
+The new tests of hedging, splits, drafts and puts were not run on the old code.

@@ -16,6 +16,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | Bug | Status |
 |---|---|
 | [V1: two old disks left half a transaction, and nobody reported it](V1-half-a-transaction-after-old-disks.md) | Mended |
+| [W14900: a node's filters and remembered pages outlive a cut that loses commits](W14900-filters-and-remembered-pages-outlive-a-cut.md) | Mended |
 | [V3: one old disk voted, if its boot's number had not risen](V3-old-disk-in-the-same-boot.md) | A stated limit |
 | [V4: an old disk passed its mark because it had more frames](V4-old-disk-with-more-frames.md) | Mended |
 | [V6: a restart on three copies needs an operator](V6-operator-needed-after-a-restart-on-three-copies.md) | **Open** |
