@@ -254,6 +254,33 @@ fn a_queued_read_is_passed_by_an_urgent_one_and_dropped_if_nobody_waits() {
 }
 
 #[test]
+fn scans_and_other_reads_take_turns_so_that_neither_waits_for_all_of_the_others() {
+    for (scanned, others) in [(5000, 10), (10, 5000)] {
+        let mut fleet = Fleet::new(MILLISECOND);
+        let scan = |fleet: &mut Fleet| {
+            for page in (0..scanned).map(|it| PageId(6000 + it % 2000)) {
+                let tails = Tails { lsn: Lsn(1), groups: vec![Lsn(1); GROUPS as usize] };
+                let (at, recipient) =
+                    (ReadPoint(tails.into()), Box::new(Client(Arc::new(true.into()))));
+                let request = PageRequest { page, at, is_urgent: false, recipient };
+                fleet.reads.handle_scan_request(fleet.now, request);
+            }
+        };
+        let read = |fleet: &mut Fleet| (0..others).for_each(|_| _ = fleet.begin(false));
+        let [many, few]: [&dyn Fn(&mut Fleet); 2] =
+            if scanned > others { [&scan, &read] } else { [&read, &scan] };
+        many(&mut fleet);
+        fleet.poll();
+        few(&mut fleet);
+        fleet.sent.clear();
+        fleet.run(0, 2000 * MILLISECOND);
+        let is_scanned = |&&(_, _, page): &&(_, _, PageId)| page.0 >= 6000;
+        assert_eq!(fleet.sent[..20].iter().filter(is_scanned).count(), 10);
+        assert_eq!(fleet.reads.pending(), 0);
+    }
+}
+
+#[test]
 fn refused_reads_back_off_at_different_times_and_fail_in_the_end() {
     let mut fleet = Fleet::new(STEP);
     fleet.refuse_all(Refusal::TryAnother);
@@ -435,6 +462,41 @@ fn a_probe_that_fails_never_passes_for_an_absent_key() {
         assert_eq!(Vec::from_iter(errors), [Some(&error)]);
         assert_eq!(fleet.reads.pending(), 0);
     }
+}
+
+#[test]
+fn beside_many_quick_probes_the_hedges_go_to_the_few_pages_that_are_slow() {
+    let mut fleet = Fleet::new(STEP);
+    let (mut answers, mut asked) = (BTreeMap::new(), BTreeSet::new());
+    for step in 0..50_000 {
+        fleet.begin_probes(GROUPS.into(), ProbeDepth::Filter);
+        if step % 10 == 0 {
+            fleet.begin(false);
+        }
+        fleet.poll();
+        // A disk takes 3 ms, but the first copy that is asked for one page in a hundred takes 100.
+        for (&id, node) in &mut fleet.nodes {
+            for (read, key) in node.queue.drain(..) {
+                let is_slow = key.is_none() && asked.insert(read.id) && asked.len() % 100 == 0;
+                let (fetched, delay) = match key {
+                    Some(_) => (Fetched::Absent, STEP),
+                    None if is_slow => (Fetched::Page(Page::zeroed()), 100 * MILLISECOND),
+                    None => (Fetched::Page(Page::zeroed()), 3 * MILLISECOND),
+                };
+                answers.insert((fleet.now + delay, id, read.id), fetched);
+            }
+        }
+        fleet.now = fleet.now + STEP;
+        while let Some(answer) = answers.first_entry().filter(|it| it.key().0 <= fleet.now) {
+            let ((_, node, id), fetched) = answer.remove_entry();
+            fleet.finished.extend(fleet.reads.handle_answer(fleet.now, node, id, Ok(fetched)));
+        }
+        // Patience is learnt from the first pages.
+        if step == 10_000 {
+            fleet.finished.clear();
+        }
+    }
+    assert!(fleet.longest_wait() < 20 * MILLISECOND, "{:?}", fleet.longest_wait());
 }
 
 #[test]
