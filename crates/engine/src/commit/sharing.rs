@@ -11,8 +11,6 @@ use super::{Write, Writes};
 use crate::tree::{AsRow, Merger, Row};
 use crate::{Config, Key, Result, TreeId};
 
-/// A blind row costs a record for its parent too, and now and then a split.
-const BLIND_WEIGHT: usize = 3;
 /// With several shares for each worker, one that is done early takes another, and they all end together.
 const SHARES_PER_WORKER: usize = 3;
 
@@ -31,7 +29,6 @@ pub(super) struct Grain {
 pub(super) struct Sample {
     tree: TreeId,
     key: Key,
-    weight: usize,
 }
 
 /// What there is to divide, and among how many.
@@ -76,10 +73,7 @@ impl Grain {
 
     /// Takes samples of `rows`, which are in order, and keeps that order.
     pub fn sample(self, rows: &[impl AsRow]) -> Vec<Sample> {
-        let sample = |Row { tree, key, hint, .. }| {
-            let weight = if hint.is_blind() { BLIND_WEIGHT } else { 1 };
-            Sample { tree, key: Key::from_slice(key), weight }
-        };
+        let sample = |Row { tree, key, .. }| Sample { tree, key: Key::from_slice(key) };
         let rows = rows.iter().skip(self.sample_every / 2).step_by(self.sample_every);
         rows.map(AsRow::as_row).map(sample).collect()
     }
@@ -91,9 +85,7 @@ impl Grain {
         (samples, costs): (&[Sample], &Costs),
         Division { rows, sorted_rows, threads, most_shares }: Division,
     ) -> Result<Ranges> {
-        let total: usize = samples.iter().map(|sample| sample.weight).sum();
-        let weight = (rows * total).checked_div(samples.len()).unwrap_or(0);
-        let wanted = weight / self.least_share;
+        let wanted = rows / self.least_share;
         // The passes over unsorted rows cost no more in all than one pass over the round for each worker.
         let each = rows.checked_div(rows - sorted_rows).unwrap_or(usize::MAX);
         let each = if self.is_forced { usize::MAX } else { each };
@@ -106,7 +98,7 @@ impl Grain {
         for left in (2..=shares).rev() {
             let goal = before[taken] + (before[samples.len()] - before[taken]) / left as f32;
             let at_goal = before.partition_point(|&cost| cost < goal);
-            let Some(Sample { tree, key, .. }) = samples.get(at_goal) else { break };
+            let Some(Sample { tree, key }) = samples.get(at_goal) else { break };
             let [low, high] = merger.bounds_of_parent(*tree, key).await?;
             let next_tree = (TreeId(tree.0 + 1), Key::new());
             let bounds =
