@@ -75,6 +75,7 @@ an eighth of growth with the old fill. Sparse ids in a first column, such as tim
 - **That sharing a round cost little,** since the kernel had only 11% of those samples. A blind row counted as three when threads were woken. It now counts as one, and the samples fell from 1,406 and 1,431 to 1,230 and 1,205, in turn,
   with batches of 31 to 58 payments. A round of 140 payments now has three shares where it had seven, so on idle cores it may take a few tenths of a millisecond longer. That was not measured.
 - **That the applier waits for leaves.** It waited for no page in the runs whose stages we read. Transactions read a leaf that lacks room, and the applier never waits for one that it splits ahead.
+- **That a checked row always adds a key.** The rule of a twelfth at first split packed leaves whose rows were only being replaced. A test of the cache showed it, which we had not run after that change. The rule now holds only for a leaf that came from storage.
 - A first test of eight ranges needed no probe at all. Its columns were of four bytes, so the summary skipped the range, and saw rising keys.
 - Fewer parents to read let the passes of staging outrun the one client that spoils them in `leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one`. The commit then rightly needed no memory. That test now has four such clients.
 
