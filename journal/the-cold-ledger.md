@@ -33,3 +33,7 @@ These are three runs of 30 s of 7d9a00d7, which is 0.3.0 with its worst bugs men
 
 **The disk is the first wall, and the profile of a small ledger in memory had not shown it.** Six nodes wrote 400 MB a second to it and read 500, and an fsync took ten to twenty times its idle time.
 The last answers were last because of that: the slowest 1% of fsyncs alone pass 20 ms. The writer's own stages, which use no disk, add up to 10 ms as means. And the first ten seconds after a restart left a backlog of some 300,000 payments.
+
+## The question for separate machines
+On 32 cores a writer of 8 now sustains 128,000 payments a second through a gateway. One machine has no limit on packets, and no zone to lose.
+Does the whole bad day hold at the full rate, with 30 storage machines and 15 replicas, and how far is each minute from a floor that runs beside it?
