@@ -18,12 +18,12 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Failover and repair | [Failover, measured](failover.md); [a quicker failover](quick-failover.md); [one address for the writer](one-address.md); [forgetting cuts](forgetting-cuts.md); [what runs out](running-out.md); [repair, measured](repair.md); [standbys](standbys.md); [handing over unasked](handing-over.md); [taking over warm](warm-takeover.md); [copies that resume](copies.md); [one large segment](large-segments.md); [repair on a congested link](congested-repair.md); [slow voters](slow-voters.md); [lending an absent zone's seats](lending-seats.md); [stand-ins](stand-ins.md); [losing the writer's zone](losing-the-writers-zone.md); [sick writers](sick-writers.md); [where each sick part stands](sick-parts.md) |
 | Which disks to believe | [A node is its disk](a-node-is-its-disk.md); [how many replies](old-disks.md); [waiting for silent nodes](silent-nodes.md); [a name belongs to one machine](adopt.md); [one alarm for disks that are set aside](set-aside-disks.md); [restarts under a writer, and disks that return](restarted-disks.md); [the one limit](put-back-with-memory.md); [the rules that these replaced](rules-0.1.0.md); [the verdicts that led to it](stated-limits.md); [an empty directory answers for no disk](empty-directories.md) |
 | Which metadata to believe | [One value](one-metadata-value.md); [a generation, in place of a watch](generation.md); [reporting lost commits](lost-commits.md); [lost metadata](lost-metadata.md); [lost during a repair](rebuilding-during-repair.md) |
-| Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md); [the archive's memory](archive-memory.md); [the archive's identity](archive-identity.md); [a standby region](standby-region.md); [one record for each handover](one-record-for-each-handover.md); [clones and named snapshots](clones.md); [restoring a clone's map](restoring-a-clones-map.md); [the present, without clocks](the-present-without-clocks.md) |
-| Changes out and in | [Where a stream of changes comes from](change-log.md); [subscriptions, and moving in](subscriptions.md); [moving from a managed server](managed-sources.md); [failing back](failing-back.md); [a transaction's outcome](transaction-ids.md); [a source that has lost log](source-continuity.md); [when a slot moves](slot-moves.md) |
+| Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md); [one history in each timeline](archive-terms.md); [the archive's memory](archive-memory.md); [the archive's identity](archive-identity.md); [a standby region](standby-region.md); [one record for each handover](one-record-for-each-handover.md); [clones and named snapshots](clones.md); [restoring a clone's map](restoring-a-clones-map.md); [the present, without clocks](the-present-without-clocks.md); [a region's lineage](a-regions-lineage.md) |
+| Changes out and in | [Where a stream of changes comes from](change-log.md); [subscriptions, and moving in](subscriptions.md); [moving from a managed server](managed-sources.md); [failing back](failing-back.md); [a transaction's outcome](transaction-ids.md); [a source that has lost log](source-continuity.md); [when a slot moves](slot-moves.md); [comparing everything](import-compares-everything.md); [steps that check themselves](import-steps-check-themselves.md) |
 | A storage node's files | [The layout](storage-node.md); [layers or an LSM store](layers-or-lsm.md); [the size of a page](page-size.md); [parity for bad blocks](bad-blocks.md); [memory and start](storage-memory.md); [CPU and bytes](storage-cpu.md) |
 | Merges and room | [Which layers to merge](merge-policy.md); [long merges](long-merges.md); [keeping out of the journal's way](background-bursts.md); [freeing files in steps](freeing-files.md); [dropped data](dropped-data.md); [one ledger for a disk's room](room-ledger.md) |
 | Reading pages | [A small cache](page-misses.md); [what the cache keeps](cache-admission.md); [its size](cache-size.md); [one disk read for a page](one-read-a-page.md); [scheduling reads](scheduling-reads.md); [keeping to fewer copies](spilling-reads.md); [leaves that are read once](reads-of-split-leaves.md); [cold keys side by side](foreseeing-keys.md) |
-| Inserts beyond memory | [Blind writes](blind-writes.md); [filters of evicted leaves](key-filters.md); [probes](probes.md); [keys in any order](cold-keys.md); [storage's filters](storage-filters.md); [saving them](saved-filters.md); [what random keys write](random-key-writes.md); [splitting ahead](splitting-ahead.md); [the fill of new indexes](index-fill.md); [keys that drift](drift.md); [the applier's waits](applier-waits.md); [a cheaper applier](cheaper-applier.md); [the applier at the peak](applier-at-the-peak.md); [probes in groups](probes-in-groups.md); [the stages of a cold payment](stages-of-a-cold-payment.md) |
+| Inserts beyond memory | [Blind writes](blind-writes.md); [filters of evicted leaves](key-filters.md); [probes](probes.md); [keys in any order](cold-keys.md); [storage's filters](storage-filters.md); [saving them](saved-filters.md); [what random keys write](random-key-writes.md); [splitting ahead](splitting-ahead.md); [the fill of new indexes](index-fill.md); [keys that drift](drift.md); [the applier's waits](applier-waits.md); [a cheaper applier](cheaper-applier.md); [the applier at the peak](applier-at-the-peak.md); [probes in groups](probes-in-groups.md); [the stages of a cold payment](stages-of-a-cold-payment.md); [compact parents](compact-parents.md); [prepaid room](prepaid-room.md); [one run for a cold call](one-run-for-a-cold-call.md); [gathering calls](gathering-calls.md); [how long a round lasts](slack.md); [storage under random keys](storage-under-random-keys.md) |
 | Snapshots | [Fresh reads in one round trip](fresh-reads.md); [where their time goes](tracing-a-read.md); [replicas that are far from storage](distant-replicas.md); [reading a page that has changed](old-snapshots.md); [a version of each changed page](pinned-versions.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
 | Hot rows | [Dependence by column](dependence-by-column.md); [handing a row on](busy-rows.md); [following a changed key](following-rows.md); [increments that do not queue](escrow.md); [early results](early-results.md); [seniority for retries](seniority.md); [what a round trip costs](round-trips.md) |
 | Large transactions | [a million rows](large-transactions.md); [staging leaves](staging-leaves.md); [spilling to disk](spilling-transactions.md); [linking parents](shadow-parents.md); [one way to log pages ahead](logging-ahead.md); [a leaf at a time](large-updates.md); [deleting in runs](large-deletes.md); [locks on runs](loading.md); [a large `COPY`](large-loads.md); [sparing the neighbours](neighbours.md) |
@@ -59,6 +59,6 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 ## Records
 | Subject | Entries |
 |---|---|
-| Speed | [Release 0.3.0](measurements-0.3.0.md); [a new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [hundreds of machines](a-thousand-machines.md); [the fleet of 480](the-fleet.md); [the whole bad day](the-whole-bad-day.md); [where the time goes at full size](where-the-time-goes.md); [grouped calls on a quiet machine](grouped-calls-on-32-cores.md); [the targets on a quiet machine](the-targets-on-32-cores.md); [why the peak does not last](the-peak-and-the-disk.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md); [the merged tree beside both](merged-speed.md); [after fresh reads](speed-after-fresh-reads.md); [after shared rounds](speed-after-shared-rounds.md); [fourteen minutes on an aged ledger](fourteen-minutes.md); [200 GB on separate machines](measurements-200-gb.md); [what the fixes since 0.2.0 cost](cost-of-the-fixes.md); [after closing the known losses](after-the-known-losses.md); [what the fixes to 0.3.0 cost](cost-of-the-fixes-to-0.3.0.md) |
+| Speed | [Release 0.3.0](measurements-0.3.0.md); [a new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [hundreds of machines](a-thousand-machines.md); [the fleet of 480](the-fleet.md); [the whole bad day](the-whole-bad-day.md); [where the time goes at full size](where-the-time-goes.md); [grouped calls on a quiet machine](grouped-calls-on-32-cores.md); [the targets on a quiet machine](the-targets-on-32-cores.md); [why the peak does not last](the-peak-and-the-disk.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md); [the merged tree beside both](merged-speed.md); [after fresh reads](speed-after-fresh-reads.md); [after shared rounds](speed-after-shared-rounds.md); [fourteen minutes on an aged ledger](fourteen-minutes.md); [200 GB on separate machines](measurements-200-gb.md); [what the fixes since 0.2.0 cost](cost-of-the-fixes.md); [after closing the known losses](after-the-known-losses.md); [what the fixes to 0.3.0 cost](cost-of-the-fixes-to-0.3.0.md); [the cold ledger](the-cold-ledger.md) |
 | Promises | [The first list and its verdicts](promises-at-88c81b7.md); [every later check](outside-checks.md); [where the documents disagreed](contradictions.md); [those of 0.2.0](promises-of-0.2.0.md), which later entries cite as P7 and up |
 | Bugs | [**Every bug, by mechanism, open or mended**](bugs/README.md); [the earliest](bugs-found.md); [the known issues of 0.1.0](known-issues-0.1.0.md); [the changes that led to it](before-0.1.0.md); [those found in 75bfca7](unlanded-work.md); [and in its SQL](unlanded-work-sql.md) |

@@ -34,6 +34,24 @@ These are three runs of 30 s of 7d9a00d7, which is 0.3.0 with its worst bugs men
 **The disk is the first wall, and the profile of a small ledger in memory had not shown it.** Six nodes wrote 400 MB a second to it and read 500, and an fsync took ten to twenty times its idle time.
 The last answers were last because of that: the slowest 1% of fsyncs alone pass 20 ms. The writer's own stages, which use no disk, add up to 10 ms as means. And the first ten seconds after a restart left a backlog of some 300,000 payments.
 
+## Each change by itself
+Seven builds, each with one more change than the last, ran in turn on the same machine, three times. They had no LTO, which adds a fifth to every cost. Each loaded a ledger of its own, a quarter of the size above, with a cache of 19 MB and no archive.
+A run took 10 s, after 8. In the first round the host withheld 9 to 10 cores from the first three builds, so those are left out of the comparison, and stand in brackets.
+
+| With | p99, ms | The writer, µs | Storage, µs | Log, bytes | Bytes to the disk | Pages rebuilt a second, thousands |
+|---|---|---|---|---|---|---|
+| Nothing | (6,881); 64; 87 | (131); 137; 137 | (106); 113; 124 | 280; 303; 217 | 3,492; 4,364; 5,639 | (11.0); 15.1; 14.8 |
+| [Probes that stay with their homes, and cheaper flushes](storage-under-random-keys.md) | (7,340); 50; 156 | (142); 142; 146 | (107); 110; 117 | 285; 304; 222 | 3,329; 4,469; 5,904 | (8.4); 14.0; 12.6 |
+| [Compact parents](compact-parents.md) | (7,045); 45; 51 | (139); 145; 134 | (105); 108; 123 | 288; 304; 220 | 3,524; 4,306; 7,861 | (8.4); 12.8; 12.2 |
+| [Longer gathering of calls](gathering-calls.md) | 2,064; 34; 49 | 115; 132; 124 | 84; 116; 121 | 303; 298; 182 | 4,126; 5,334; 7,083 | 15.0; 13.0; 11.4 |
+| [Prepaid room, short cells and an uneven load](prepaid-room.md) | **19; 16; 19** | 127; 120; 124 | **87; 93; 99** | **148; 153; 157** | **2,127; 2,335; 2,934** | 7.3; 8.7; 9.6 |
+| [Probes that stop at filters, and one run](one-run-for-a-cold-call.md) | 15; 15; 18 | 114; 119; 121 | 83; 87; 94 | 148; 154; 157 | 2,288; 2,163; 2,791 | **3.9; 5.3; 6.1** |
+| [Rounds by the load](slack.md) | 15; 14; 16 | **98; 104; 107** | **67; 76; 83** | 148; 152; 157 | 2,026; 2,183; 3,012 | 3.8; 5.2; 6.0 |
+
+- **The tree's changes did most, and much of that is the uneven load.** The earlier builds ran in the wave of splits that follows an even load, at 0.08 misses a payment. The later ones spread the same splits over a longer time, and their ledger starts a quarter larger. A ledger that 0.3.0 loaded still has its wave ahead.
+- **Wrong guess: that running a call once would save a fifth of the writer.** It saved 1 to 13 µs. Its probes, which bring no page, took two fifths off storage's reads.
+- **The first two changes show no gain here beyond the noise.** They are for a restart and for a cache that is too small, which these runs do not have.
+
 ## The question for separate machines
 On 32 cores a writer of 8 now sustains 128,000 payments a second through a gateway. One machine has no limit on packets, and no zone to lose.
 Does the whole bad day hold at the full rate, with 30 storage machines and 15 replicas, and how far is each minute from a floor that runs beside it?
