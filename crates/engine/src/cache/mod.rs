@@ -287,6 +287,15 @@ impl Cache {
     /// Calls `read` under the page's latch, if the page is cached. It is first made ready.
     #[inline]
     pub fn peek<R>(&self, id: PageId, read: impl FnOnce(&Frame) -> R) -> Option<R> {
+        self.peek_unnoticed(id, |frame| {
+            frame.touch();
+            read(frame)
+        })
+    }
+
+    /// Works like `peek`, but does not count as a use of the page.
+    #[inline]
+    fn peek_unnoticed<R>(&self, id: PageId, read: impl FnOnce(&Frame) -> R) -> Option<R> {
         let mut bucket = self.bucket(id).read();
         let frame = loop {
             match &bucket.iter().find(|entry| entry.id == id)?.state {
@@ -298,9 +307,7 @@ impl Cache {
         if self.is_closed() {
             return None;
         }
-        let answer = read(frame);
-        frame.touch();
-        Some(answer)
+        Some(read(frame))
     }
 
     /// Returns the last batch that changed the page, if it is cached. This does not count as a use.
@@ -346,8 +353,14 @@ impl Cache {
     /// Works like `peek`, and keeps the page cached until the applier's round ends.
     #[inline]
     pub fn peek_and_pin<R>(&self, id: PageId, read: impl FnOnce(&Frame) -> R) -> Option<R> {
-        self.peek(id, |frame| {
+        self.peek_unnoticed(id, |frame| {
             frame.pinned.store(self.round.load(Relaxed), Relaxed);
+            // If only some parents can stay, they had better be those that commits have yet to reach.
+            if self.pace.is_dropping_inner_pages() && frame.page.level() == 1 {
+                frame.usage.release();
+            } else {
+                frame.touch();
+            }
             read(frame)
         })
     }

@@ -83,6 +83,15 @@ impl Usage {
         }
     }
 
+    /// Ends the hold of a page that has come from storage, and leaves it no credit.
+    #[inline]
+    pub fn release(&self) {
+        if self.hold.load(Relaxed) == HELD_FOR_READER {
+            self.hold.store(NOT_HELD, Relaxed);
+            self.credit.store(0, Relaxed);
+        }
+    }
+
     /// Holds a page that has come from storage. The hold ends with the first touch.
     pub fn hold_for_reader(&mut self) {
         (*self.hold.get_mut(), *self.credit.get_mut()) = (HELD_FOR_READER, UNREAD_PASSES);
