@@ -360,6 +360,11 @@ impl EventLoop {
     /// the loop is closed.
     fn wait_for_events(&self) -> bool {
         let mut has_looked = false;
+        // A trial: a program whose name has "spin" keeps its loops awake for so long after their last task.
+        static SPINS: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::args().next().is_some_and(|it| it.contains("spin")));
+        let has_commits = self.name == "sql" && self.naps.is_quick();
+        let awake_until = (*SPINS && has_commits).then(|| Instant::now() + Duration::from_micros(1500));
         self.reactor().block_on(poll_fn(|task| {
             let mut queue = self.queue.lock();
             let Queue { ready, urgent, yielded, is_closed, .. } = &mut *queue;
@@ -369,7 +374,7 @@ impl EventLoop {
                     return Poll::Ready(!*is_closed);
                 }
             }
-            if queue.is_idle() {
+            if queue.is_idle() && awake_until.is_none_or(|until| Instant::now() > until) {
                 queue.sleeper = Some(task.waker().clone());
             } else {
                 // The reactor then looks for events without waiting for any.

@@ -79,6 +79,10 @@ impl Naps {
         lane.due = (is_bearable && !is_attentive).then_some(now + gathering);
     }
 
+    pub fn is_quick(&self) -> bool {
+        (1..400).contains(&self.bearable_micros.load(Relaxed))
+    }
+
     #[inline]
     pub fn note_visitor(&self) {
         self.visitors.fetch_add(1, Relaxed);
