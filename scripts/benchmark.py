@@ -141,8 +141,7 @@ def describe_costs(costs, rate):
         parts.append(f"{role} {used['cpu'] * 1e6 / rate:.0f} us {used['resident_mb']} MB{written}")
     writer, storage = costs.get("writer", Counter()), costs.get("storage", Counter())
     if writer["groups"] >= 1:
-        forecasts = f", {writer['wrong_forecasts']:.0f} of {writer['forecasts']:.0f} forecasts/s wrong" * (writer["forecasts"] >= 1)
-        parts.append(f"{writer['groups']:.0f} groups/s of {writer['grouped'] / writer['groups']:.0f}, turn {writer['turn_seconds']:.0%} taken{forecasts}")
+        parts.append(f"{writer['groups']:.0f} groups/s of {writer['grouped'] / writer['groups']:.0f}, turn {writer['turn_seconds']:.0%} taken")
     if writer["misses"] >= 1:
         parts.append(f"{writer['misses'] / rate:.3f} misses each ({writer['inner_misses'] / rate:.3f} inner) "
                      f"of {writer['miss_seconds'] * 1e3 / writer['misses']:.1f} ms, {writer['hedges'] / (writer['misses'] + writer['probes']):.0%} hedged")

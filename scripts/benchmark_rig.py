@@ -122,7 +122,7 @@ class Ledgerline(LocalCluster, Target):
             filters_made=found["storage_filters_made_ahead_total"], probe_seconds=found["probe_seconds_sum"],
             **{name: value for name, value in found.items() if name.startswith(("storage_written_bytes_total{", "storage_merged_bytes_total{"))},
             groups=found["call_groups_total"], grouped=found["grouped_calls_total"], turn_seconds=found["engine_group_turn_seconds_sum"],
-            forecasts=found["engine_group_forecasts_total"], wrong_forecasts=found["engine_wrong_group_forecasts_total"],
+            
             commits=found["engine_commits_total"], journal_mb=found["storage_journal_used_bytes"] / 2**20,
             storage_fsync_seconds_sum=found["storage_fsync_seconds_sum"], storage_fsync_seconds_count=found["storage_fsync_seconds_count"],
             layers=found["storage_layers"], segments=found["storage_segments"],

@@ -24,8 +24,6 @@ pub(crate) struct Counters {
     pub refused_commits: Counter,
     pub spilled_commits: Counter,
     pub group_turns: Histogram,
-    pub group_forecasts: Counter,
-    pub wrong_group_forecasts: Counter,
     pub group_rechecks: Counter,
     pub stages: StageTimes,
 }
@@ -67,12 +65,6 @@ impl Counters {
                 "engine_group_turn_seconds",
                 "Time for which a group of calls kept the others from committing",
             ),
-            group_forecasts: metrics.counter(
-                "engine_group_forecasts",
-                "Groups of calls that ran on the values that the groups ahead were expected to leave",
-            ),
-            wrong_group_forecasts: metrics
-                .counter("engine_wrong_group_forecasts", "Groups of calls that ran again, since their forecast was wrong"),
             group_rechecks: metrics.counter(
                 "engine_group_rechecks",
                 "Groups of calls that had to lock all their rows, since another transaction came between",

@@ -39,8 +39,8 @@ pub use error::{Error, Result};
 pub use escrow::{Amount, Increment, Incremented, MAX_UNITS, RowFormat};
 pub use lock::{LockInfo, LockMode, LockName, LockWait, RowLock, Wait};
 pub use transaction::{
-    Checked, Counter, Cursor, Followed, Foreseen, ForkReads, Group, GroupRow, Increments,
-    Isolation, Loader, Readiness, Savepoint, StepMark, Transaction, Unavailable,
+    Checked, Counter, Cursor, Followed, ForkReads, Group, GroupRow, Increments, Isolation, Loader,
+    Readiness, Savepoint, StepMark, Transaction, Unavailable,
 };
 pub use tree::{
     BadPage, Direction, FirstColumn, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Stretch,

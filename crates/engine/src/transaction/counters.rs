@@ -193,17 +193,6 @@ impl Transaction {
         Ok(next.map(|next| next.last))
     }
 
-    /// The value that [`Self::next_counter`] would give now, if the counter is in memory.
-    pub fn peek_counter(
-        &self,
-        id: u64,
-        step: impl Fn(Option<Counter>) -> Option<i64>,
-    ) -> Option<i64> {
-        let shard = self.writer.as_ref()?.sequences.shard(id).lock();
-        let sequence = shard.get(&id)?;
-        sequence.unused.last().copied().or_else(|| step(sequence.current))
-    }
-
     /// Call straight after drawing a value that may be given back.
     #[inline]
     pub fn step_mark(&self) -> StepMark {

@@ -48,7 +48,7 @@ pub use cursor::Cursor;
 pub use follow::Followed;
 pub use fork::ForkReads;
 pub(crate) use group::Turns;
-pub use group::{Checked, Foreseen, Group, GroupRow, Readiness, Unavailable};
+pub use group::{Checked, Group, GroupRow, Readiness, Unavailable};
 pub use increments::Increments;
 pub use loader::Loader;
 pub(crate) use rows::Source;

@@ -27,7 +27,6 @@ async fn a_read_only_group_that_asks_to_join_the_queue_keeps_its_snapshot() {
     commit(transfer).await;
     shows("5").await;
 
-    group.join_queue(&mut transaction, Vec::new(), |_| {}).await.unwrap();
     let to = group.row(tree, b"to", Purpose::Read);
     group.read_cached().unwrap();
     group.need(to);

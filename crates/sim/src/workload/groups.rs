@@ -1,8 +1,6 @@
 //! Runs some of a workload's transactions as the calls of one group, as a server's lane does.
 
-use ledgerline_engine::{
-    Checked, Foreseen, Group, Result, StoredRow, Ticket, Transaction, Unavailable,
-};
+use ledgerline_engine::{Checked, Group, Result, StoredRow, Ticket, Transaction, Unavailable};
 
 use super::session::Session;
 
@@ -36,8 +34,7 @@ pub async fn run(
         group.let_calls_overtake();
     }
     session.pause_briefly().await;
-    let mut forecasts = !is_read_only && session.rng.chance(0.4);
-    if !forecasts && session.rng.chance(0.3) {
+    if session.rng.chance(0.3) {
         group.take_turn(transaction).await?;
     }
     for _ in 0..MAX_RUNS {
@@ -61,18 +58,6 @@ pub async fn run(
         }
         // These pauses stand for other threads, which commit at any moment.
         session.pause_briefly().await;
-        if std::mem::take(&mut forecasts) {
-            group.join_queue(transaction, Vec::new(), |_| {}).await?;
-            // Where an update was made from another value, this guess is nearly always wrong.
-            let guess = |update: Foreseen<'_>, value: &mut Vec<u8>| {
-                value.extend_from_slice(update.new);
-                session.rng.chance(0.5)
-            };
-            if group.forecast(guess) {
-                world.events.count("groups: ran again in the queue");
-                continue;
-            }
-        }
         let (is_current, ticket) = loop {
             let is_current = match group.check(transaction).await? {
                 Checked::Current => true,

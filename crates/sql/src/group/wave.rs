@@ -5,14 +5,13 @@ use std::time::Instant;
 
 use futures::FutureExt;
 use ledgerline_engine::{Checked, Ticket};
-use ledgerline_value::datetime;
 
 use super::Reason;
 use super::calls::{Calls, State};
 use super::compile::Compiled;
 use super::limits::PassTimer;
 use super::machine::{Entropy, Halt, Machine, Mode};
-use super::turns::{TurnHistory, is_queue_slow};
+use super::turns::TurnHistory;
 use crate::Context;
 
 /// The engine refuses the rows that keep changing, so this is only a safeguard.
@@ -30,63 +29,14 @@ pub(super) struct Wave<'w, 'c> {
 
 impl Wave<'_, '_> {
     pub async fn run_and_commit(&mut self, turns: &mut TurnHistory) -> Result<Ticket, Halt> {
-        let (now, statements) = (datetime::now(), self.statements);
         let is_contended =
             turns.expects_staleness() | self.machine.wants_locks() | self.machine.expects_guards;
-        // A time that is read under a lock cannot be guessed ahead, as a draw can.
-        let suits = |it: &Arc<Compiled>| {
-            !it.needs.reads_clock && !it.forecast_rests.is_resting(datetime::now)
-        };
-        if (is_contended || statements.iter().any(|it| it.contention.is_recent(now)))
-            && statements.iter().any(|it| it.needs.modifies)
-            && statements.iter().all(suits)
-        {
-            if let Some(ticket) = self.commit_on_forecast(now).await? {
-                return Ok(ticket);
-            }
-            return self.commit_plainly(true, turns).await;
-        }
         if self.machine.expects_guards {
             // The rehearsal has only guessed which locks must be held first, and this run finds out.
             self.run(Mode::Real);
             self.forget();
         }
         self.commit_plainly(is_contended, turns).await
-    }
-
-    /// Runs the calls beside the groups ahead, on what those are expected to leave. Gives `None` if that was
-    /// wrong. The group then has its turn.
-    async fn commit_on_forecast(&mut self, now: i64) -> Result<Option<Ticket>, Halt> {
-        let mut wanted_locks = Vec::new();
-        self.machine.swap_wanted_locks(&mut wanted_locks);
-        self.machine.set_forecasting(true);
-        let began = Instant::now();
-        self.run(Mode::Real);
-        let run = began.elapsed();
-        let has_run = self.calls.transactions.iter().any(|it| it.state == State::Ran);
-        if has_run && self.machine.join_queue().await? {
-            self.statements.iter().for_each(|it| it.contention.note(now));
-            let has_draws = !self.machine.effects.draws.is_empty();
-            self.forget();
-            if has_draws {
-                // The calls now make other keys.
-                self.run(Mode::Rehearsal);
-                self.machine.swap_wanted_locks(&mut Vec::new());
-                self.machine.group.read_cached()?;
-            }
-            self.run(Mode::Real);
-        }
-        let (ready, ahead) = (Instant::now(), self.machine.group.groups_ahead());
-        let ticket = self.commit().await?;
-        let is_bad = ticket.is_none() || is_queue_slow(ready.elapsed(), ahead, run);
-        self.machine.set_forecasting(false);
-        if ticket.is_none() {
-            self.machine.swap_wanted_locks(&mut wanted_locks);
-        }
-        for compiled in self.statements {
-            compiled.forecast_rests.note_group(is_bad, now);
-        }
-        Ok(ticket)
     }
 
     /// Runs the calls on the committed rows. If `is_in_turn`, no other group commits meanwhile.
@@ -145,9 +95,6 @@ impl Wave<'_, '_> {
                 return Ok(None);
             }
             confirm_catalog(machine.cx, self.statements, self.calls)?;
-            if !machine.make_draws() {
-                return Ok(None);
-            }
             let ticket = machine.group.commit(&mut machine.cx.txn)?;
             // A second check locks every row, so there is no third.
             if ticket.is_some() || !machine.group.needs_check() {

@@ -77,14 +77,6 @@ impl Group {
         Ok(())
     }
 
-    /// The same, for a caller that relies on having the lock from the next check on.
-    #[inline]
-    pub fn lock_early(&mut self, row: GroupRow, lock: RowLock) -> Access<()> {
-        self.lock(row, lock)?;
-        self.rows[row.0 as usize].used.is_locked_early = true;
-        Ok(())
-    }
-
     /// Takes [`RowLock::Update`] on a row that the call has just written, and makes a key update of that write.
     pub fn upgrade_to_key_update(&mut self, row: GroupRow) -> Access<()> {
         self.lock(row, RowLock::Update)?;

@@ -116,12 +116,6 @@ impl Group {
                 self.prepare_to_lock(txn)?.take_turn().await;
             }
             checked = checked.max(self.lock_in_table(txn)?).max(self.catch_up(txn)?);
-            if !self.forecast.is_empty() {
-                let (counters, outcome) = (&txn.client.engine().counters, self.check_forecasts());
-                counters.group_forecasts.inc();
-                counters.wrong_group_forecasts.inc_by(u64::from(outcome == Checked::Stale));
-                checked = checked.max(outcome);
-            }
         }
         self.failed_checks += u32::from(checked == Checked::Stale);
         self.checked = Some(checked);
@@ -225,7 +219,6 @@ impl Group {
             let is_amended = row.used.is_written && !row.used.is_replaced;
             let change = match row.used.rests_on {
                 _ if row.stage == Stage::Refused => Checked::Stale,
-                _ if row.forecast.is_some() => Checked::Current,
                 Reliance::Nothing => Checked::Current,
                 // Even if the key has come and gone, its holder may have drawn ids after the call that inserts it.
                 _ if !old.is_some() && row.used.is_replaced => Checked::Stale,

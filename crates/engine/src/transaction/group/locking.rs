@@ -57,11 +57,7 @@ impl Group {
                 unwritten.push(at as u32);
             }
             let Some(wanted) = row.lacking_lock(term) else { continue };
-            if enters_all
-                || row.used.is_shared
-                || row.used.is_locked_early
-                || !locks.is_free(owner, (term, row.tree), wanted)
-            {
+            if enters_all || row.used.is_shared || !locks.is_free(owner, (term, row.tree), wanted) {
                 in_table.push(at as u32);
             } else {
                 for_instant.push((row.tree, wanted));
@@ -128,11 +124,10 @@ impl Group {
         })
     }
 
-    /// Frees the group's row locks, its turn and its place in the queue.
+    /// Frees the group's row locks and its turn.
     pub(super) fn unlock(&mut self) {
         if self.holdings.take().is_some() {
             self.rows.iter_mut().for_each(|row| (row.held, row.is_settled) = (None, false));
-            self.check_forecasts();
             self.checked = Some(Checked::Stale);
         }
     }

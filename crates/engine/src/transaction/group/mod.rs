@@ -17,7 +17,6 @@ mod calls;
 mod checking;
 mod cold_rows;
 mod committing;
-mod forecast;
 mod locking;
 mod probing;
 mod reading;
@@ -38,7 +37,6 @@ use crate::{MAX_KEY_BYTES, Purpose, Result, Snapshot, TreeId};
 
 pub use checking::Checked;
 pub use cold_rows::Readiness;
-pub use forecast::Foreseen;
 pub(crate) use turn::Turns;
 
 /// These bound a group's rows, and its keys, values and changes. A call that passes either is refused.
@@ -115,8 +113,6 @@ pub struct Group {
     /// The calls' writes as of the last check, and the rows whose value or hint has changed since.
     writes: Option<Writes>,
     changed: Vec<u32>,
-    /// The rows that have a forecast.
-    forecast: Vec<u32>,
     holdings: Option<turn::Holdings>,
     /// It is charged only once it has to wait, since a thread runs one group at a time.
     memory: Option<Charge>,
@@ -193,7 +189,6 @@ impl Group {
             is_stale: false,
             hint: Hint::default(),
             committed: Span::NONE,
-            forecast: Span::NONE,
             source: Source::Own,
             held: None,
             is_settled: false,

@@ -68,8 +68,6 @@ pub(super) struct Row {
     /// `source` mean something only at [`Stage::Read`].
     pub committed: Span,
     pub source: Source,
-    /// If there is one, the calls see it in place of `committed` until the next check.
-    pub forecast: Span,
     /// The lock that the group has on it in the table.
     pub held: Option<RowLock>,
     /// Whether it has been brought up to date under a lock that keeps writers out.
@@ -95,8 +93,6 @@ pub(super) struct Use {
     /// The last call that wanted [`RowLock::Update`], and whether any call has written the row under its own such lock.
     pub update_locked_by: Option<u32>,
     pub is_key_updated: bool,
-    /// Whether the lock must be held from the check on, and not only as the group is ordered.
-    pub is_locked_early: bool,
     /// Whether a call would have waited for another transaction's write of it, without locking it.
     pub awaits_writers: bool,
     pub rests_on: Reliance,
@@ -125,7 +121,6 @@ impl Use {
         is_shared: false,
         update_locked_by: None,
         is_key_updated: false,
-        is_locked_early: false,
         awaits_writers: false,
         rests_on: Reliance::Nothing,
         is_written: false,
@@ -153,13 +148,7 @@ impl Row {
 
     #[inline]
     pub fn value(&self) -> Span {
-        if self.used.is_written {
-            self.used.value
-        } else if self.forecast.is_some() {
-            self.forecast
-        } else {
-            self.committed
-        }
+        if self.used.is_written { self.used.value } else { self.committed }
     }
 
     /// Sends the row back to be read again if this write might split a leaf that has not been read.

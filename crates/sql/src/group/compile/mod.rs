@@ -21,7 +21,6 @@ pub(crate) use self::expressions::is_repeatable;
 pub(super) use self::routines::{Body, Branch, Piece, Step};
 pub(super) use self::statements::{Sql, needs_operators, routine_set};
 use super::rests::Rests;
-use super::turns::Contention;
 use crate::Context;
 use crate::monitor::Label;
 use crate::routine::ProcedureCall;
@@ -44,10 +43,8 @@ pub(crate) struct Compiled {
     pub(super) label: Label,
     /// What the first step that makes a call leave has against it, apart from those that raise errors.
     pub(super) first_obstacle: Option<String>,
-    /// Its rests from groups, and those from forecasts.
+    /// Its rests from groups.
     pub(crate) rests: Rests,
-    pub(super) forecast_rests: Rests,
-    pub(super) contention: Contention,
     /// Whether the rehearsals of its last cold group missed many of the cold rows, as when one row gives another's key.
     pub(super) has_hidden_keys: AtomicBool,
 }
@@ -208,8 +205,6 @@ impl Compiled {
             label: statement.label.clone(),
             first_obstacle,
             rests: Rests::default(),
-            forecast_rests: Rests::default(),
-            contention: Contention::default(),
             has_hidden_keys: AtomicBool::new(false),
         })
     }

@@ -25,7 +25,7 @@ pub(in crate::group) struct Draw<'c> {
     pub number: usize,
     pub sequence: Option<(Oid, &'c Sequence)>,
     pub value: i64,
-    /// `None` while the value is only a guess, and has not been taken from the counter.
+    /// `None` until the value has been taken from the counter.
     mark: Option<StepMark>,
 }
 
@@ -44,18 +44,12 @@ impl Draw<'_> {
     pub(super) fn after(&self, last: i64) -> Option<i64> {
         self.step(Some(Counter { last, called: true }))
     }
-
-    pub(super) fn peek(&self, txn: &Transaction) -> Option<i64> {
-        txn.peek_counter(self.counter(), |position| self.step(position))
-    }
 }
 
 impl<'c> Machine<'c> {
     pub(super) fn draw(&mut self, sequence: Option<(Oid, &'c Sequence)>) -> Outcome<i64> {
         let draw = Draw { number: self.number, sequence, value: 0, mark: None };
-        if sequence.is_some() && self.forecast.is_on && self.mode == Mode::Real {
-            self.lock_guards_early();
-        } else if sequence.is_some() {
+        if sequence.is_some() {
             self.require_guards();
         }
         if self.mode != Mode::Real {
@@ -64,11 +58,7 @@ impl<'c> Machine<'c> {
         if let Some((oid, sequence)) = sequence {
             self.lock_tables(sequence, &[(oid, SEQUENCE_LOCK)])?;
         }
-        let drawn = match self.forecast.is_on {
-            true => self.guess_draw(draw).map(Ok),
-            false => take(&mut self.cx.txn, draw),
-        };
-        let Some(drawn) = drawn else {
+        let Some(drawn) = take(&mut self.cx.txn, draw) else {
             self.cold_counter = Some(ColdCounter(sequence.map(|(oid, it)| (oid, it.clone()))));
             return Err(Halt::Cold);
         };
@@ -76,42 +66,6 @@ impl<'c> Machine<'c> {
         self.foreseen.clear();
         self.effects.draws.push(drawn);
         Ok(drawn.value)
-    }
-
-    /// Gives the value that follows the calls' last one, and leaves the counter as it is.
-    fn guess_draw(&mut self, draw: Draw<'c>) -> Option<Draw<'c>> {
-        let first_draws = &mut self.forecast.first_draws;
-        let is_alike = |other: &&Draw<'_>| other.counter() == draw.counter();
-        let value =
-            match (self.effects.draws.iter().rfind(is_alike), first_draws.iter().find(is_alike)) {
-                (Some(last), _) => draw.after(last.value)?,
-                (None, Some(first)) => first.value,
-                (None, None) => {
-                    let value = draw.peek(&self.cx.txn)?;
-                    first_draws.push(Draw { value, ..draw });
-                    value
-                }
-            };
-        Some(Draw { value, ..draw })
-    }
-
-    /// Draws the values that have only been guessed, and says whether each was right. Call it after the check,
-    /// which has taken the locks that they are drawn under.
-    pub fn make_draws(&mut self) -> bool {
-        self.effects.draws.iter_mut().filter(|draw| draw.mark.is_none()).all(|draw| {
-            let Some(Ok(drawn)) = take(&mut self.cx.txn, *draw) else { return false };
-            std::mem::replace(draw, drawn).value == drawn.value
-        })
-    }
-
-    /// Has the check take the locks that [`Self::require_guards`] would ask for, since the draw comes after that.
-    fn lock_guards_early(&mut self) {
-        for &(row, lock) in &self.guards[self.required_guards..] {
-            if !self.group.has_locked(row, lock) && self.group.lock_early(row, lock).is_err() {
-                self.mode = Mode::Scouting;
-            }
-        }
-        self.required_guards = self.guards.len();
     }
 
     /// Notes a row that the ordinary path would have locked by now. Even the weakest lock counts, since whoever
@@ -169,17 +123,7 @@ impl<'c> Machine<'c> {
             *last = draw.after(*last)?;
             return Some(*last);
         }
-        // A run on a forecast makes the same guesses as the rehearsal before it, and so finds its keys read.
-        let (first_draws, is_rehearsal) =
-            (&mut self.forecast.first_draws, self.mode == Mode::Rehearsal);
-        let value = match first_draws.iter().find(|first| first.counter() == counter) {
-            Some(first) if is_rehearsal => first.value,
-            _ => {
-                let value = draw.step(self.cx.txn.read_counter(counter).now_or_never()?.ok()?)?;
-                first_draws.extend(is_rehearsal.then_some(Draw { value, ..draw }));
-                value
-            }
-        };
+        let value = draw.step(self.cx.txn.read_counter(counter).now_or_never()?.ok()?)?;
         self.foreseen.push((counter, value));
         Some(value)
     }
@@ -196,10 +140,6 @@ impl<'c> Machine<'c> {
 
     pub fn wants_locks(&self) -> bool {
         !self.spare.wanted_locks.is_empty()
-    }
-
-    pub fn swap_wanted_locks(&mut self, other: &mut Vec<(GroupRow, RowLock)>) {
-        std::mem::swap(&mut self.spare.wanted_locks, other);
     }
 }
 

@@ -4,7 +4,6 @@
 //! the call, so nothing here needs to say what went wrong, or to notice errors in PostgreSQL's order.
 
 mod draws;
-mod forecast;
 mod locks;
 mod queries;
 mod routines;
@@ -132,7 +131,6 @@ pub(super) struct Machine<'c> {
     pub effects: Effects<'c>,
     /// The last value that was made up for each counter, since one was really drawn from it.
     foreseen: Vec<(u64, i64)>,
-    forecast: forecast::Forecast<'c>,
     /// A counter that a call could not draw from without waiting.
     pub cold_counter: Option<ColdCounter>,
     /// The rows that the running transaction has locked, and how many of them before it last drew a value.
@@ -178,7 +176,6 @@ impl<'c> Machine<'c> {
             state: RunState::default(),
             effects: Effects::default(),
             foreseen: Vec::new(),
-            forecast: Default::default(),
             cold_counter: None,
             guards: Vec::new(),
             required_guards: 0,

@@ -269,7 +269,6 @@ impl<'c> Machine<'c> {
         self.lock_row(row, target.lock)?;
         if let Some(assignments) = edit.assignments {
             self.require_free_space()?;
-            self.note_layout(&target.layout);
             let mut new = self.take_values(0);
             new.extend_from_slice(&old[..width]);
             for (id, expr) in assignments {

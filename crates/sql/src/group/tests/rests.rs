@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_value::datetime;
 
 use super::*;
-use crate::group::turns::{TurnHistory, is_queue_slow};
+use crate::group::turns::TurnHistory;
 
 const SECOND: i64 = 1_000_000;
 /// So many more bad groups than good ones are borne.
@@ -56,13 +56,6 @@ fn only_long_calls_that_queue_for_the_turn_are_congested() {
     assert_eq!(is_congested(CROWDED, 100), (false, false));
     assert_eq!(is_congested([CROWDED[1]; 2], 10), (true, false));
     assert_eq!(is_congested([CROWDED[1] / 4, CROWDED[1]], 10), (false, false));
-}
-
-#[test]
-fn a_queue_is_slow_only_if_its_groups_pass_slower_than_they_would_run() {
-    let [run, waited] = [1, 10].map(Duration::from_millis);
-    assert!(is_queue_slow(waited, 1, run));
-    assert!(!is_queue_slow(waited, 10, run) && !is_queue_slow(waited, 0, run));
 }
 
 #[tokio::test]
