@@ -187,3 +187,20 @@ Each was read by a model that had not written it.
 | W13402's script no longer demands a write beside a node of 0.3.0, where the indexes differ | As strict on wrong answers, and **looser on availability**: it would pass a writer that held up every write meanwhile. The old one demanded more than the manual did. |
 | The regions' `site.rs`, the simulator's `archive.rs`, and `restore.rs` | As strict. Each only gains an option that is off by default, or follows a signature. |
 | Planted bugs 43 and 113 follow the code | The same mutations, by reading. The function that 43 changes now also feeds the backlog's limit. |
+
+## The changes that came with the second fixes of regions and import
+Each was read by a model that had not written it. The reader of [the regions' changes](testing/regions-lineage.md) ran no Rust test.
+
+| Change | Verdict |
+|---|---|
+| The regions' `content_of` compares pages of counters by tree, level and cells, and leaves out the lineage's page | As strict on content, though it gives up those pages' layout in every seed. The old test was wrong once a rewind dropped dead space. It copies the product's `image`, so a field that both forget would go unseen. |
+| `witnessing.rs` has a third case, and opens a cluster unaided only on one machine | Stricter. The old test demanded the bug N103. |
+| `leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one` has four clients, and not one | As strict: budgets, outcomes and the check for leaks stay. The old workload assumed that one client outruns staging, a cause that the reader could not check. Neither version asserts that spoiled leaves remained. |
+| A second script for W13702, which forces the old source long after the move | **No replacement.** It has another schedule and no control, and passes if no region writes. The finder's script is sound, and passes. |
+| `import.rs` and `import_finish.rs` give `--accept-difference` for a sequence or an event trigger | As strict. The new comparison refuses their bait earlier, as intended. Each still demands a failure within the pause, or a finished move. |
+| The `ASSERT` on durable commits in `import_finish.rs` | As strict. It watches each statement that stores the record with `has_moved`. Its old exemption would now have covered the last of them. |
+| `import_drift.rs` reloads after `ALTER SYSTEM` | As strict. The old test expected settings that the source did not use (K217). |
+| `import_finish.rs` needs the flag for `LATIN1` | Stricter. The old test demanded the bug W13107. |
+| New wordings in `import_drift.rs`, `import_edges.rs` and `import_finish.rs` | As strict. Each change is still named, and most more exactly. |
+| In `import_return.rs` the other cluster is an annex | As strict. It is still a separate cluster, and both assertions stay. |
+| `import_managed.rs` checks a partition's identity | Stricter, but only with PostgreSQL 18. |
