@@ -105,8 +105,6 @@ enum Phase {
 pub struct Leader {
     /// How many cuts the history keeps.
     pub kept_cuts: usize,
-    /// Every node reads [`crate::history::Cut::undoes_commits`], which release 0.3.0 would refuse.
-    pub may_mark_undone: bool,
     /// The pages that the groups must hold for the commits that have waited to be ordered.
     wanted_capacity: u64,
     /// Exactly what the metadata store has, unless `proposed` has landed.
@@ -209,7 +207,6 @@ impl Leader {
         recovery.set_evidence(state.rebuilt_from.clone());
         let mut leader = Self {
             kept_cuts: KEPT_CUTS,
-            may_mark_undone: false,
             wanted_capacity: 0,
             phase: Phase::Recovering(Box::new(recovery)),
             roster: Roster::new(now, &state.marks),

@@ -201,7 +201,6 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
     if !config.listed_storage.is_empty() {
         driver.leader.list_all_nodes(&config.listed_storage);
     }
-    driver.leader.may_mark_undone = host.wire.is_at_least(13);
     driver.leader.kept_cuts = config.kept_cuts;
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());

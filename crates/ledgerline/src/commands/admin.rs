@@ -253,6 +253,12 @@ pub async fn overrule_archive(observer: &Observer, at: Lsn) -> anyhow::Result<()
             "recovery is not waiting for an archive that ends at {at}; see `ledgerline status`"
         ),
     };
+    if end != unknown && observer.is_any_node_before(13).await.map_err(anyhow::Error::msg)? {
+        bail!(
+            "a node still runs release 0.3.0, which could not read that commits have been undone. \
+             Restart every node with this release, and then run this again"
+        );
+    }
     admin::overrule_archive(&*observer.meta, end).await?;
     if end == unknown {
         println!(

@@ -100,6 +100,13 @@ impl Observer {
         seen.iter().all(|it| it.report.as_ref().is_some_and(|it| it.wire_version >= wire_version))
     }
 
+    /// Whether a node that answers cannot read this wire version.
+    pub async fn is_any_node_before(&self, wire_version: u16) -> Result<bool, String> {
+        let request = ControlRequest::Report { history: false, overview: false };
+        let seen = self.poll(self.read_records().await?.known_nodes(), &request).await;
+        Ok(seen.iter().filter_map(|it| it.report.as_ref()).any(|it| it.wire_version < wire_version))
+    }
+
     /// Returns a recent status for the console, whose token must not lead to the superuser's
     /// password.
     pub async fn recent(&self) -> Status {

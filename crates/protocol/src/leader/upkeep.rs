@@ -89,7 +89,8 @@ impl Leader {
                 let (epoch, nonce) = (self.state.epoch, self.state.leader.nonce);
                 let is_torn = recovery.is_torn();
                 let is_unproven = recovery.is_unproven();
-                let undoes_commits = self.may_mark_undone && recovery.undoes_commits();
+                // Release 0.3.0 cannot read this mark, so `overrule-archive` refuses while a node runs that.
+                let undoes_commits = recovery.undoes_commits();
                 let cut = Cut {
                     epoch,
                     at,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::History;
 use ledgerline_protocol::archiving::veto::ArchiveEnd;
+use ledgerline_protocol::metadata::WIRE_VERSION_KEY;
 use ledgerline_protocol::status::Reason;
 use ledgerline_sim::archive::FAIR_WEATHER;
 use ledgerline_sim::cluster::Kind;
@@ -118,6 +119,21 @@ fn a_site_that_is_put_back_waits_until_an_operator_overrules_its_archive() {
             stage.until_archived(stage.commit().await).await;
         });
     }
+}
+
+#[test]
+fn a_cut_says_that_it_has_undone_commits_even_on_metadata_from_before_the_upgrade() {
+    play(archived, async |stage| {
+        let (copy, _) = stage.outrun_a_copy(0).await;
+        stage.start_site_on(&copy);
+        let end = stage.await_veto().await;
+        stage.power_off(&stage.of_kind(Kind::Database));
+        let older = |_: Option<u16>| Some(12_u16);
+        ledgerline_meta::update(&*stage.bystander, WIRE_VERSION_KEY, older).await.unwrap();
+        admin::overrule_archive(&*stage.bystander, end).await.unwrap();
+        stage.heal_and_audit().await;
+        assert!(stage.recorded().unwrap().history.cuts().iter().any(|cut| cut.undoes_commits));
+    });
 }
 
 #[test]
