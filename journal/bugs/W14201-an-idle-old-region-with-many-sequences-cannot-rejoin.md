@@ -7,7 +7,7 @@ A model testing the fixes of regions forced a standby while its idle source, whi
 By reading: each sequence that gives values back adds a row, so a page of counters splits. The search of [W11206](W11206-an-idle-old-region-cannot-rejoin.md) takes the new page, and the allocator's, for a commit.
 
 ## Fix
-None yet.
+The search also rewinds the maps of free pages, and a page that is formatted for the counters' tree. A commit cannot hide among those, since it changes a page that its own tree had before, or the catalog.
 
 ## Test
-`checks/known-bugs/W14201-an-idle-old-region-with-many-sequences-cannot-rejoin.py`, which is expected to fail.
+`an_old_region_rejoins_although_giving_values_back_has_split_pages_of_counters`, in `crates/sim/tests/regions/times.rs`.

@@ -44,7 +44,7 @@ pub use transaction::{
 };
 pub use tree::{
     BadPage, Direction, FirstColumn, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Stretch,
-    Stride, TreeId, TreeSize, spread,
+    Stride, TreeId, TreeSize, maps_space, spread,
 };
 pub use view::Snapshot;
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_archive::{Error, Position, Target};
-use ledgerline_engine::TreeId;
+use ledgerline_engine::{TreeId, maps_space};
 use ledgerline_log::clock::CLOCK_PAGE;
 use ledgerline_log::page::Change;
 use ledgerline_log::{Lsn, Page, PageId, Record, Records};
@@ -71,14 +71,14 @@ impl Leader {
                 && let Some((position, records)) = replay.next_batch()?
             {
                 for record in Records(&records) {
-                    let Ok(Record { page, .. }) = record else { return Ok(Finding::Commits) };
+                    let Ok(Record { page, change }) = record else { return Ok(Finding::Commits) };
                     if [CLOCK_PAGE, STANDING_PAGE, LINEAGE_PAGE].contains(&page)
                         || rewind.contains_key(&page)
                     {
                         continue;
                     }
                     let old = before.page(page).await?;
-                    if old.tree() != TreeId::COUNTERS.0 {
+                    if !serves_counters(page, &old, change) {
                         return Ok(Finding::Commits);
                     }
                     rewind.insert(page, image(&old));
@@ -91,6 +91,16 @@ impl Leader {
         }
         Ok(Finding::OnlyCounters(rewind))
     }
+}
+
+/// Whether giving values back may have made this first change to a page. A split takes a free page, and marks that as used.
+/// A commit also changes a page that its own tree had before, or the catalog, so it never passes for that.
+fn serves_counters(id: PageId, old: &Page, change: &[u8]) -> bool {
+    let is_of_counters = |page: &Page| page.tree() == TreeId::COUNTERS.0;
+    let mut new = Page::zeroed();
+    is_of_counters(old)
+        || maps_space(id)
+        || (new.apply(Lsn::ZERO, change).is_ok() && is_of_counters(&new))
 }
 
 fn image(page: &Page) -> Vec<u8> {

@@ -62,6 +62,7 @@ pub use scan::Direction;
 pub(crate) use scan::{KeyRange, Rows, Scan};
 pub(crate) use shadow::{ChangedPages, Relinks, Replaced, Shadow, Shadower};
 pub(crate) use shares::Shares;
+pub use space::maps_space;
 pub(crate) use space::{Extent, Space, bitmaps_below, count_region, has_marks, open_regions};
 pub(crate) use staging::{
     Candidate, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, Sorted, Staged, Stager, Watch,

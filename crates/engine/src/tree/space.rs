@@ -112,6 +112,11 @@ pub(crate) async fn count_region(base: &Base, index: usize, vacancy: &Vacancy) -
     Ok(())
 }
 
+/// Whether this page says which others are in use.
+pub fn maps_space(page: PageId) -> bool {
+    page == SPACE_HEADER || locate(page).1 == 0
+}
+
 /// The pages that have the bitmaps for the volume's first `end`.
 pub(crate) fn bitmaps_below(end: u64) -> impl Iterator<Item = PageId> {
     (0..regions_below(end)).map(|index| PageId((index * REGION_PAGES) as u64))
