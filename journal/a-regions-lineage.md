@@ -35,4 +35,5 @@ It did refute our guess that the last order always wins: if a region is forced i
 | A cold start, and the first step of a promotion | Up to 3 s, if such an archive does not answer. The source still writes during the latter. |
 | `promote --force` | Up to 6 s more if such an archive is gone, and 2 s if it has stopped a rival there. |
 | A standby of a promoted region | One more small record in each batch. Not measured. |
+| A region that skips values | One more put in each archive where it makes a handover, [for its rivals](bugs/W14204-after-a-move-back-a-forced-region-repeats-its-rivals-ids.md). |
 | The page | Holds 7,000 bytes, or some thirty predecessors. The oldest are then forgotten. |

@@ -1270,11 +1270,11 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13703: a source with an emptied bucket is never told of its successor](W13703-a-source-with-an-emptied-bucket-is-never-told-of-its-successor.md) | Mended |
 | [W13704: forcing a successor that was replaced leaves two writers](W13704-forcing-a-replaced-successor-leaves-two-writers.md) | Mended |
 | [W13705: over a slow store, a planned move never ends](W13705-over-a-slow-store-a-planned-move-never-ends.md) | Mended |
-| [W14200: the upgrade stops a region whose forced source is long shut down](W14200-the-upgrade-stops-a-region-whose-forced-source-is-long-shut-down.md) | **Open** |
-| [W14201: an idle old region with many sequences cannot rejoin](W14201-an-idle-old-region-with-many-sequences-cannot-rejoin.md) | **Open** |
-| [W14202: slots survive an overrule on disks from before the upgrade](W14202-slots-survive-an-overrule-on-disks-from-before-the-upgrade.md) | **Open** |
-| [W14203: a standby from before the upgrade never learns its lineage](W14203-a-standby-from-before-the-upgrade-never-learns-its-lineage.md) | **Open** |
-| [W14204: after a move back, a forced region repeats its rival's ids](W14204-after-a-move-back-a-forced-region-repeats-its-rivals-ids.md) | **Open** |
+| [W14200: the upgrade stops a region whose forced source is long shut down](W14200-the-upgrade-stops-a-region-whose-forced-source-is-long-shut-down.md) | Mended |
+| [W14201: an idle old region with many sequences cannot rejoin](W14201-an-idle-old-region-with-many-sequences-cannot-rejoin.md) | Mended |
+| [W14202: slots survive an overrule on disks from before the upgrade](W14202-slots-survive-an-overrule-on-disks-from-before-the-upgrade.md) | Mended |
+| [W14203: a standby from before the upgrade never learns its lineage](W14203-a-standby-from-before-the-upgrade-never-learns-its-lineage.md) | Mended |
+| [W14204: after a move back, a forced region repeats its rival's ids](W14204-after-a-move-back-a-forced-region-repeats-its-rivals-ids.md) | Mended |
 
 ## Grouped calls
 | Bug | Status |

@@ -9,6 +9,7 @@
 //! VOLUME/terms/successor-CLUSTER-SINCE-TAKEN
 //! VOLUME/terms/follower-TIME
 //! VOLUME/terms/handover-NUMBER
+//! VOLUME/terms/skipped-CLUSTER-VALUES
 //! VOLUME/terms/unsealed
 //! VOLUME/manifests/LSN-EPOCH-ROUND
 //! VOLUME/horizons/LSN-SECONDS
@@ -106,6 +107,10 @@ impl VolumeId {
 
     pub(crate) fn handover(self, number: u64) -> String {
         format!("{}/handover-{number:016x}", self.terms())
+    }
+
+    pub(crate) fn skip(self, cluster: u64, values: u64) -> String {
+        format!("{}/skipped-{cluster:016x}-{values:016x}", self.terms())
     }
 
     /// Returns the name of the list of those claims that count although they are blank.
@@ -279,6 +284,11 @@ pub fn parse_successor(name: &str) -> Option<Successor> {
 
 pub fn parse_handover(name: &str) -> Option<u64> {
     numbers(name.rsplit_once("/handover-")?.1).map(|[number]| number)
+}
+
+/// Returns the cluster, and the values that its sequences have skipped.
+pub fn parse_skip(name: &str) -> Option<[u64; 2]> {
+    numbers(name.rsplit_once("/skipped-")?.1)
 }
 
 pub fn is_unsealed_claims(name: &str) -> bool {

@@ -54,6 +54,8 @@ pub struct Handovers {
     pub decided: Vec<Handover>,
     /// The volume has listed its blank claims, so it runs a release that makes handovers.
     pub is_upgraded: bool,
+    /// Each cluster that has noted a skip here, with the values that its sequences had then skipped in all.
+    pub skips: Vec<(u64, u64)>,
     /// The first free number after the last of those.
     next: u64,
 }
@@ -71,6 +73,7 @@ enum Word {
     Claim(Successor),
     Handover(Handover),
     Unsealed(Vec<Successor>),
+    Skip(u64),
     /// It was made without the key, or has been damaged.
     Void,
 }
@@ -94,6 +97,7 @@ impl Standbys {
         let is_word = |name: &str| {
             names::parse_successor(name).is_some()
                 || names::parse_handover(name).is_some()
+                || names::parse_skip(name).is_some()
                 || names::is_unsealed_claims(name)
         };
         let (mut opened, mut reads) = (BTreeMap::new(), Vec::new());
@@ -120,7 +124,7 @@ impl Standbys {
                 Word::Claim(claim) => Successor::merge(&mut claims, [*claim]),
                 Word::Unsealed(listed) => unsealed = Some(listed.clone()),
                 Word::Void if names::is_unsealed_claims(name) => unsealed = Some(Vec::new()),
-                Word::Handover(_) | Word::Void => {}
+                Word::Handover(_) | Word::Skip(_) | Word::Void => {}
             }
         }
         Successor::merge(&mut claims, unsealed.unwrap_or_else(|| self.blank_claims().collect()));
@@ -132,7 +136,12 @@ impl Standbys {
 
     fn handovers(&self) -> Handovers {
         let is_upgraded = self.opened.values().any(|word| matches!(word, Word::Unsealed(_)));
-        let mut found = Handovers { decided: Vec::new(), is_upgraded, next: 1 };
+        let skips = self.opened.iter().filter_map(|(name, word)| match word {
+            Word::Skip(values) => Some((names::parse_skip(name)?[0], *values)),
+            _ => None,
+        });
+        let mut found =
+            Handovers { decided: Vec::new(), is_upgraded, skips: skips.collect(), next: 1 };
         for object in &self.listed {
             let Some(number) = names::parse_handover(&object.name) else { continue };
             match self.opened.get(&object.name) {
@@ -160,6 +169,8 @@ async fn open(objects: &Objects, key: Option<&Key>, name: String) -> Result<(Str
         read(place, Word::Claim).await
     } else if names::parse_handover(&name).is_some() {
         read(place, Word::Handover).await
+    } else if names::parse_skip(&name).is_some() {
+        read(place, Word::Skip).await
     } else {
         read(place, Word::Unsealed).await
     };
@@ -270,6 +281,11 @@ impl Archive {
         }
         self.put_sealed(&self.id().handover(seen.next), &handover).await?;
         Ok(self.handovers().await?.decided.last() == Some(&handover))
+    }
+
+    /// Notes how many values a cluster's sequences are about to have skipped in all, so that a rival can go beyond them.
+    pub async fn note_skip(&self, cluster: u64, values: u64) -> Result<(), Error> {
+        self.put_sealed(&self.id().skip(cluster, values), &values).await
     }
 
     /// Whether a standby had lately said that it follows, when the term was last checked.

@@ -19,6 +19,8 @@ pub(crate) struct Chain {
 pub(crate) struct Seen {
     /// Oldest first.
     pub decided: Vec<Handover>,
+    /// As [`Handovers::skips`], for all timelines.
+    pub skips: Vec<(u64, u64)>,
     pub last_timeline: (Archive, Handovers),
 }
 
@@ -32,7 +34,7 @@ impl Chain {
         let mut ids =
             volumes(&self.host, &self.location).await.map_err(|error| error.to_string())?;
         ids.retain(|id| id.cluster == self.cluster);
-        let (mut decided, mut last_timeline) = (Vec::new(), None);
+        let (mut decided, mut skips, mut last_timeline) = (Vec::new(), Vec::new(), None);
         for &id in &ids {
             let read = async {
                 let archive = match self.opened.remove(&id.timeline) {
@@ -44,6 +46,7 @@ impl Chain {
             match read.await {
                 Ok((handovers, archive)) => {
                     decided.extend(&handovers.decided);
+                    skips.extend(&handovers.skips);
                     self.opened.insert(id.timeline, archive.clone());
                     last_timeline = Some((archive, handovers));
                 }
@@ -54,7 +57,7 @@ impl Chain {
         }
         let absent =
             || format!("{} has no archive of cluster {:016x}", self.location.url, self.cluster);
-        Ok(Seen { decided, last_timeline: last_timeline.ok_or_else(absent)? })
+        Ok(Seen { decided, skips, last_timeline: last_timeline.ok_or_else(absent)? })
     }
 }
 

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::orders::Request;
+use crate::past::standing_at;
 use crate::promoting::Attempt;
 use crate::term::{Ended, Leader, RETRY_AFTER};
 use crate::{Duty, LINEAGE_PAGE, Manner, Order, Promotion, STANDING_PAGE, Standing, Upstream};
@@ -33,6 +34,7 @@ const CONFIRM_EVERY_MICROS: i64 = 2_000_000;
 const RIVALS_PATIENCE: Duration = Duration::from_secs(3);
 const LOOK_FOR_RIVALS_EVERY: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
+const INHERIT_AGAIN_AFTER: Duration = Duration::from_secs(3);
 const HOLD_EVERY: Duration = Duration::from_secs(60 * 60);
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// These bound the batches that are not yet durable (R3). A lightly loaded source makes a thousand small ones a
@@ -55,6 +57,8 @@ pub(crate) struct Reached {
     pub upstream: Upstream,
     /// This volume's own record, as of that batch, but for its duty.
     pub own: Standing,
+    /// A batch of this term has brought the source's record, so `own` has its lineage.
+    has_inherited: bool,
     pub advanced_at: Instant,
     /// The time on the clock page, and the `as_of` on the standing's, as of the last batch.
     dated: i64,
@@ -121,6 +125,7 @@ impl Leader {
             is_source_replaced: false,
             upstream,
             own: standing.clone(),
+            has_inherited: false,
             advanced_at: self.switch.host.now(),
             caught_up_at: None,
             archive_time: None,
@@ -138,6 +143,7 @@ impl Leader {
                 outcome = follower.keep_up() => outcome.map(|()| (Manner::Planned, None))?,
                 order = follower.await_takeover(orders) => order.map(|(manner, reply)| (manner, Some(reply)))?,
                 never = follower.keep_holding() => match never {},
+                never = follower.catch_up_on_lineage() => match never {},
             };
             match (follower.take_over(manner).await, reply) {
                 (Ok(is_lossless), _) => break is_lossless,
@@ -335,6 +341,7 @@ impl Follower<'_> {
         }
         if let Some(Some(theirs)) = &theirs {
             reached.own.inherit(&upstream.source, theirs);
+            reached.has_inherited = true;
         }
         (reached.upstream, reached.is_archived) = (upstream, false);
         reached.advanced_at = self.leader.switch.host.now();
@@ -379,6 +386,33 @@ impl Follower<'_> {
             }
             leader.switch.host.sleep(RETRY_AFTER / 4).await;
         }
+    }
+
+    /// Inherits from the source's record as of the position. A leader of release 0.3.0 passed that by, and a source
+    /// that goes on taking commits never writes it again.
+    async fn catch_up_on_lineage(&self) -> Infallible {
+        let inherit = async || {
+            let (archive, Upstream { source, position, .. }) =
+                (self.open().await?, self.upstream());
+            // The feed may have taken the standby beyond the archive's end.
+            let end = archive.manifests().await?.newest().map(|manifest| manifest.id.lsn);
+            let at = end.map_or(position.lsn, |end| end.min(position.lsn));
+            let Some((theirs, _)) = standing_at(&archive, Some(at)).await? else { return Ok(()) };
+            // A standby that lacks no predecessor may have met a later record than this one.
+            if self.reached.lock().own.lacks_a_predecessor_of(&theirs) {
+                self.await_room(&[], 0).await?;
+                let mut reached = self.reached.lock();
+                if !reached.has_inherited {
+                    reached.own.inherit(&source, &theirs);
+                    self.log(&mut reached, Vec::new())?;
+                }
+            }
+            Ok::<_, Failure>(())
+        };
+        while !self.reached.lock().has_inherited && inherit().await.is_err() {
+            self.leader.switch.host.sleep(INHERIT_AGAIN_AFTER).await;
+        }
+        std::future::pending().await
     }
 
     /// Keeps the source's log after the last durable position from expiring (R20), and its rounds frequent.

@@ -19,6 +19,7 @@ mod reigning;
 mod rejoining;
 mod replica_lag;
 mod rewinding;
+mod skipping;
 mod standing;
 mod switch;
 mod term;
@@ -53,6 +54,8 @@ pub trait Surroundings: Send + Sync {
     fn own_archive(&self) -> Option<Location>;
     /// Returns the settings of the engine that [`Self::prepare`] is given.
     fn private_engine(&self) -> ledgerline_engine::Config;
+    /// Returns the values that [`Self::prepare`] has a wide sequence skip for each margin.
+    fn margin(&self) -> u64;
     /// Makes a promoted volume ready for clients, through a writer that none of them can reach. It may be
     /// interrupted, and is then called again. It is also repeated for each margin that sequences must skip.
     /// `skip` is `None` if they skip nothing, and otherwise the values that they skip besides the margin.

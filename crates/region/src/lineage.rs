@@ -28,6 +28,9 @@ pub struct Lineage {
     pub predecessors: Vec<Predecessor>,
     /// The time from which a rival may have gone on from the same history, for a resumption or a takeover without `as_of`.
     pub parted_at: Option<i64>,
+    /// The values that sequences have skipped in this history, at least, over all its promotions and resumptions.
+    #[serde(default)]
+    pub skipped: u64,
 }
 
 /// A cluster whose log this volume's goes on from, directly or through others.
@@ -140,11 +143,19 @@ impl Standing {
         self.lineage.predecessors.retain(|it| is_other(it.source.cluster()));
     }
 
+    /// Whether a source's record names an archive that this standby of it would not watch.
+    pub(crate) fn lacks_a_predecessor_of(&self, theirs: &Standing) -> bool {
+        let known = self.lineage.predecessors.iter().map(|it| it.source.cluster());
+        let known = Vec::from_iter(known.chain([self.cluster]));
+        theirs.predecessors().iter().any(|it| !known.contains(&it.source.cluster()))
+    }
+
     /// Takes over what a source's record says of its predecessors, for a standby of that source.
     pub fn inherit(&mut self, source: &Source, theirs: &Standing) {
         if theirs.cluster != source.cluster() {
             return;
         }
+        self.lineage.skipped = self.lineage.skipped.max(theirs.lineage.skipped);
         for predecessor in theirs.predecessors() {
             if predecessor.source.cluster() == self.cluster {
                 // This volume follows that takeover, which must not stop it once it has been promoted in turn.
@@ -159,6 +170,19 @@ impl Standing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_standby_lacks_its_sources_predecessors_until_it_inherits_but_never_lacks_itself() {
+        let source =
+            |cluster| Source { url: "x".into(), key_file: None, volume: format!("{cluster:x}-1") };
+        let mut theirs = Standing::ordinary(2);
+        theirs.lineage.put(Predecessor { source: source(1_u64), takeover: None, as_of: None });
+        assert!(!Standing::ordinary(1).lacks_a_predecessor_of(&theirs));
+        let mut standby = Standing::ordinary(3);
+        assert!(standby.lacks_a_predecessor_of(&theirs));
+        standby.inherit(&source(2), &theirs);
+        assert!(!standby.lacks_a_predecessor_of(&theirs));
+    }
 
     #[test]
     fn a_lineage_of_any_length_fits_its_page_and_keeps_the_latest_predecessors() {

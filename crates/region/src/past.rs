@@ -4,9 +4,9 @@
 //! have those. Before 12:00 it cannot, though west's manifests say truly that it has logged nothing more.
 
 use ledgerline_archive::{Archive, Catalog, Error, Snapshot, Target};
-use ledgerline_log::Lsn;
+use ledgerline_log::{Lsn, Malformed};
 
-use crate::{Duty, Promotion, STANDING_PAGE, Standing};
+use crate::{Duty, LINEAGE_PAGE, Promotion, STANDING_PAGE, Standing};
 
 /// Returns the volume's duty as of `lsn`, if it has recorded one, and the last batch before that record.
 async fn duty_at(catalog: &Catalog, lsn: Lsn) -> Result<Option<(Duty, Lsn)>, Error> {
@@ -17,11 +17,25 @@ async fn duty_at(catalog: &Catalog, lsn: Lsn) -> Result<Option<(Duty, Lsn)>, Err
     Ok(standing.map(|it| (it.duty, Lsn(page.lsn().0.saturating_sub(1)))))
 }
 
-/// Returns the volume's own record at the end of its archive, without the lineage.
-pub(crate) async fn last_standing(archive: &Archive) -> Result<Option<Standing>, Error> {
-    let page = archive.catalog().await?.snapshot(Target::Latest).await?.page(STANDING_PAGE).await?;
-    let standing = Standing::of_page(&page).map_err(|why| Error::NotRestorable(why.to_string()))?;
-    Ok(standing.filter(|it| it.cluster == archive.id().cluster))
+/// Returns the volume's own record as of `lsn`, or else of its archive's end, with the batch that wrote it.
+pub(crate) async fn standing_at(
+    archive: &Archive,
+    lsn: Option<Lsn>,
+) -> Result<Option<(Standing, Lsn)>, Error> {
+    let catalog = archive.catalog().await?;
+    let snapshot = match lsn {
+        Some(lsn) => catalog.snapshot_upto(lsn).await?,
+        None => catalog.snapshot(Target::Latest).await?,
+    };
+    let unreadable = |why: Malformed| Error::NotRestorable(why.to_string());
+    let page = snapshot.page(STANDING_PAGE).await?;
+    let standing = Standing::of_page(&page).map_err(unreadable)?;
+    let Some(standing) = standing.filter(|it| it.cluster == archive.id().cluster) else {
+        return Ok(None);
+    };
+    let standing =
+        standing.with_lineage(&snapshot.page(LINEAGE_PAGE).await?).map_err(unreadable)?;
+    Ok(Some((standing, page.lsn())))
 }
 
 /// As [`Catalog::snapshot`], but a time is that of the region that took the commits.

@@ -6,34 +6,25 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::{join, join_all, select_all};
-use ledgerline_archive::Handover;
+use futures::future::{join_all, select_all};
+use ledgerline_archive::{Error, Handover};
 use ledgerline_log::Lsn;
 use ledgerline_protocol::archiving::Successor;
 
 use crate::chain::{Chain, Seen};
-use crate::handover::{drawn_in, margins};
-use crate::past::last_standing;
+use crate::past::standing_at;
 use crate::promoting::STOP_LEASE;
 use crate::term::{Leader, RETRY_AFTER};
-use crate::{Answer, Manner, Predecessor, Promotion, Source, Standing, Stop, Title, must_outwait};
+use crate::{Answer, Manner, Predecessor, Source, Standing, Stop, Title, must_outwait};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A predecessor's archive may be gone for good, so a look that failed is repeated less often.
 const AFTER_FAILURE: Duration = Duration::from_secs(3);
 /// A region that has been down waits this long for its first look, before it takes commits.
 const FIRST_LOOK_PATIENCE: Duration = Duration::from_secs(3);
-const COUNT_PATIENCE: Duration = Duration::from_secs(3);
 const RENEW_PATIENCE: Duration = Duration::from_secs(6);
 /// In this time a standby's lease on a stop ends, and one that has taken over, and still runs, looks again.
 const OUTWAIT: Duration = STOP_LEASE.saturating_add(Duration::from_secs(1));
-
-/// How far the sequences of a region that begins to take commits move on.
-pub(crate) struct Skip {
-    pub margins: usize,
-    /// The values that they skip besides.
-    pub besides: u64,
-}
 
 /// One predecessor's archive, while it is watched.
 struct Watch<'a> {
@@ -112,7 +103,7 @@ impl Leader {
         Ok(Chain::new(&self.switch.host, location, id.cluster))
     }
 
-    fn own_chain(&self) -> Option<Chain> {
+    pub fn own_chain(&self) -> Option<Chain> {
         Some(Chain::new(&self.switch.host, self.switch.surroundings.own_archive()?, self.cluster))
     }
 
@@ -121,12 +112,33 @@ impl Leader {
             match (watch.look().await?, watch.predecessor.takeover) {
                 ((Title::Lost(cluster), _), _) => return Ok(Some(Successor::outsider(cluster))),
                 ((Title::Unrecorded, seen), Some(takeover)) => {
-                    if !seen.decide(Handover::Taken(takeover)).await? {
+                    let earlier = self.find_earlier_resumption(watch, &seen).await?;
+                    let next =
+                        earlier.map_or(Handover::Taken(takeover), |after| Handover::Kept { after });
+                    if !seen.decide(next).await? {
                         self.switch.host.sleep(RETRY_AFTER).await;
                     }
                 }
                 _ => return Ok(None),
             }
+        }
+    }
+
+    /// Returns a resumption that was ordered while both regions ran release 0.3.0, in which it stopped nobody.
+    /// It is recorded before the takeover, so that it does not pass for a later order.
+    async fn find_earlier_resumption(
+        &self,
+        watch: &mut Watch<'_>,
+        seen: &Seen,
+    ) -> Result<Option<Lsn>, String> {
+        // A promotion by this release has either recorded its takeover, or skipped values.
+        if self.own_standing(&self.switch.state.lock()).lineage.skipped > 0 {
+            return Ok(None);
+        }
+        match watch.find_resumption(seen).await {
+            Err(error @ Error::Unavailable(_)) => Err(error.to_string()),
+            // Damage must not keep the takeover from its record.
+            outcome => Ok(outcome.ok().flatten()),
         }
     }
 
@@ -147,59 +159,6 @@ impl Leader {
             self.switch.host.sleep(AFTER_FAILURE).await;
         }
         std::future::pending().await
-    }
-
-    /// Returns how far the sequences must skip, for a promotion or else for a forced resumption.
-    pub async fn plan_skip(&self, standing: &Standing, promotion: Option<&Promotion>) -> Skip {
-        if promotion.is_some_and(|promotion| promotion.is_lossless) {
-            return Skip { margins: 0, besides: 0 };
-        }
-        let read = async |chain: Option<Chain>| {
-            Some(self.switch.host.timeout(COUNT_PATIENCE, chain?.read()).await?.ok()?.decided)
-        };
-        // Each archive in which this region has made a handover gives its margins, and says since when a rival may have drawn.
-        let as_standby = async |predecessor: Predecessor| {
-            let taken = predecessor.takeover.filter(|it| it.cluster == self.cluster)?.taken?;
-            let count = match read(self.chain_of(&predecessor.source).ok()).await {
-                Some(decided) => margins(Some((self.cluster, taken)), &decided),
-                // It allows for a source that has resumed, and so for one other standby.
-                None => margins(None, &[]) + 1,
-            };
-            Some((count, predecessor.as_of.or(standing.lineage.parted_at).filter(|_| count > 1)))
-        };
-        let as_source = async {
-            if promotion.is_some() {
-                return None;
-            }
-            let decided = read(self.own_chain()).await;
-            let had_rival =
-                decided.as_ref().is_none_or(|it| it.iter().any(|it| it.successor().is_some()));
-            let count = margins(None, &decided.unwrap_or_default());
-            Some((count, standing.lineage.parted_at.filter(|_| had_rival)))
-        };
-        let (others, own) =
-            join(join_all(standing.predecessors().into_iter().map(as_standby)), as_source).await;
-        let all = Vec::from_iter(others.into_iter().flatten().chain(own));
-        let parted_at = all.iter().filter_map(|&(_, time)| time).min();
-        Skip {
-            margins: all.iter().map(|&(count, _)| count).max().unwrap_or(1),
-            besides: parted_at.map_or(0, |time| drawn_in(self.switch.age_of(time))),
-        }
-    }
-
-    /// Repeats the takeover's record for each margin that a failover may make this region skip again, so that a rival counts it.
-    pub async fn record_repeated_skip(&self, promotion: &Promotion, margins: usize) {
-        let own = Handover::Taken(promotion.upstream.takeover(self.cluster));
-        let record = async {
-            let mut chain = self.chain_of(&promotion.upstream.source).ok()?;
-            for _ in 0..margins {
-                let seen =
-                    chain.read().await.ok().filter(|seen| seen.decided.last() == Some(&own))?;
-                seen.decide(own).await.ok()?;
-            }
-            Some(())
-        };
-        self.switch.host.timeout(COUNT_PATIENCE, record).await;
     }
 
     /// Takes over anew from each predecessor in whose archive this region has been replaced, and says whether there was one.
@@ -305,19 +264,31 @@ impl Watch<'_> {
     async fn look(&mut self) -> Result<(Title, Seen), String> {
         let seen = self.chain.read().await?;
         let title = self.predecessor.title(&seen.decided);
-        let (archive, handovers) = &seen.last_timeline;
-        // A predecessor that may run release 0.3.0 resumes without a handover, so its log is read whenever that has grown.
-        if title == Title::Holds && !handovers.is_upgraded {
-            let manifests = archive.manifests().await.map_err(|error| error.to_string())?;
-            let end = manifests.newest().map(|manifest| manifest.id.lsn);
-            if end > self.read_upto {
-                let theirs = last_standing(archive).await.map_err(|error| error.to_string())?;
-                if theirs.is_some_and(|theirs| self.predecessor.is_overruled_by(&theirs)) {
-                    return Ok((Title::Lost(self.chain.cluster), seen));
-                }
-                self.read_upto = end;
-            }
+        if title == Title::Holds
+            && self.find_resumption(&seen).await.map_err(|error| error.to_string())?.is_some()
+        {
+            return Ok((Title::Lost(self.chain.cluster), seen));
         }
         Ok((title, seen))
+    }
+
+    /// Returns the batch in which the predecessor has resumed in spite of the takeover, unless a handover stands for that.
+    /// One that runs release 0.3.0 makes none, so its log is read whenever that has grown.
+    async fn find_resumption(&mut self, seen: &Seen) -> Result<Option<Lsn>, Error> {
+        let (archive, handovers) = &seen.last_timeline;
+        if handovers.is_upgraded {
+            return Ok(None);
+        }
+        let end = archive.manifests().await?.newest().map(|manifest| manifest.id.lsn);
+        if end > self.read_upto {
+            if let Some((theirs, at)) = standing_at(archive, None).await?
+                && self.predecessor.is_overruled_by(&theirs)
+                && !seen.decided.contains(&Handover::Kept { after: at })
+            {
+                return Ok(Some(at));
+            }
+            self.read_upto = end;
+        }
+        Ok(None)
     }
 }

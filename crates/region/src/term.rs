@@ -23,7 +23,7 @@ use tokio::sync::mpsc;
 
 use crate::orders::Request;
 use crate::ports::{PrivateLog, Relay};
-use crate::reigning::Skip;
+use crate::skipping::Skip;
 use crate::switch::{State, Switch, Term};
 use crate::{Answer, Duty, Order, Promotion, Source, Standing, Stop, Upstream};
 
@@ -63,7 +63,7 @@ impl Leader {
             && standing.unanswered(&self.switch.volume.successors()).is_none()
     }
 
-    fn own_standing(&self, state: &State) -> Standing {
+    pub fn own_standing(&self, state: &State) -> Standing {
         let ordinary = || Standing::ordinary(self.cluster);
         state.standing.clone().filter(|it| it.cluster == self.cluster).unwrap_or_else(ordinary)
     }
@@ -110,7 +110,9 @@ impl Leader {
                     if is_inherited && let Some(promotion) = &promotion {
                         self.record_repeated_skip(promotion, skip.margins).await;
                     }
+                    let values = skip.values(self.switch.surroundings.margin());
                     self.prepare(skip).await?;
+                    standing.lineage.skipped = standing.lineage.skipped.saturating_add(values);
                     Duty::Writes(promotion)
                 }
                 Duty::Stopped(stop) => self.stand_by(&mut standing, stop, &mut orders).await?,

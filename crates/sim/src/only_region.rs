@@ -25,6 +25,10 @@ impl Surroundings for OnlyRegion {
         unreachable!("the volume is never promoted")
     }
 
+    fn margin(&self) -> u64 {
+        unreachable!("the volume is never promoted")
+    }
+
     fn prepare(&self, _: Arc<Engine>, _: Option<u64>) -> BoxFuture<'static, Result<(), String>> {
         unreachable!("the volume is never promoted")
     }

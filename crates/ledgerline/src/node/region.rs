@@ -35,6 +35,10 @@ impl Surroundings for RealSurroundings {
         ledgerline_server::engine_config(PRIVATE_CACHE_BYTES)
     }
 
+    fn margin(&self) -> u64 {
+        ledgerline_server::PROMOTION_MARGIN.unsigned_abs()
+    }
+
     fn prepare(
         &self,
         engine: Arc<Engine>,

@@ -241,6 +241,40 @@ fn a_region_that_has_called_off_a_move_of_its_own_still_stops_for_its_former_sou
     });
 }
 
+/// Release 0.3.0 leaves neither handovers nor the sign of an upgrade in its archive, so they are deleted here.
+#[test]
+fn a_resumption_without_a_handover_stops_the_successor_only_if_it_followed_the_takeovers_record() {
+    for_seeds(false, async |world| {
+        let cluster = format!("{:016x}", world.sites[0].leader().unwrap().1.cluster().unwrap());
+        let is_takeover_recorded = world.sim.rng().chance(0.5);
+        world.promote(1, Manner::Planned).await;
+        world.until_commits_in(1).await;
+        world.sim.sleep(3 * SECOND).await;
+        world.sites[1].power_off();
+        let recorded = world.buckets[0].with_objects(|all| all.clone());
+        world.force(0).await;
+        world.sim.sleep(5 * SECOND).await;
+        world.sites[0].power_off();
+        let is_too_new = |name: &String| {
+            let is_kept = is_takeover_recorded && recorded.contains_key(name);
+            name.ends_with("/unsealed") || (name.contains("/handover-") && !is_kept)
+        };
+        world.buckets[0].with_objects(|all| {
+            all.retain(|name, _| !(name.starts_with(&cluster) && is_too_new(name)))
+        });
+        for _ in 0..2 {
+            world.sites[1].power_off();
+            world.sites[1].boot_all();
+            world.sim.sleep(5 * SECOND).await;
+            if is_takeover_recorded {
+                world.until_stopped(1).await;
+            } else {
+                world.until_commits_in(1).await;
+            }
+        }
+    });
+}
+
 #[test]
 fn two_moves_apart_each_region_that_is_forced_stops_the_other() {
     for_seeds(false, async |world| {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 const HEAD: &[u8] = b"head";
 const COUNTER: u64 = 1;
-const MARGIN: i64 = 1_000_000;
+pub const MARGIN: i64 = 1_000_000;
 const SLOTS: u64 = 60;
 
 /// One state of the ledger. The default is the empty one.

@@ -74,6 +74,10 @@ impl Surroundings for Around {
         Config::with_cache(1 << 20)
     }
 
+    fn margin(&self) -> u64 {
+        crate::ledger::MARGIN.unsigned_abs()
+    }
+
     fn prepare(
         &self,
         engine: Arc<Engine>,

@@ -1,6 +1,7 @@
 //! A region's lag, and the times in its archive, are those of the region that took the commits.
 
 use ledgerline_archive::{Error, Target};
+use ledgerline_engine::Isolation;
 use ledgerline_region::{Answer, Duty, MOST_LAG, Manner, Order};
 use ledgerline_sim::archive::FAIR_WEATHER;
 use ledgerline_simhost::WALL_START;
@@ -151,6 +152,69 @@ fn an_old_region_whose_writer_gave_values_back_after_the_takeover_rejoins() {
         world.check_converges(1).await;
     });
     assert!(has_given_back.get(), "no seed had a batch to undo");
+}
+
+#[test]
+fn an_old_region_rejoins_although_giving_values_back_has_split_pages_of_counters() {
+    let has_given_back = std::cell::Cell::new(false);
+    for_seeds(false, async |world| {
+        if world.sites[0].archive.url == world.sites[1].archive.url {
+            return;
+        }
+        world.record.lock().is_resting = true;
+        let draw = world.sites[0].on_leader(|_, region| async move {
+            let mut txn = region.engine().connect(0).begin(Isolation::ReadCommitted);
+            for counter in 100..700 {
+                txn.next_counter(counter, |at| Some(at.map_or(1, |it| it.last + 1))).await?;
+            }
+            txn.commit().await?.wait().await
+        });
+        draw.await.unwrap().unwrap();
+        world.sim.sleep(8 * SECOND).await;
+        world.buckets[0].set_conditions(OUTAGE);
+        let taken = world.promote(1, Manner::Forced).await.upstream.position.lsn;
+        world.sites[0].on_leader(|volume, _| async move { volume.hand_over(None).await }).await;
+        world.sim.sleep(3 * SECOND).await;
+        has_given_back.set(has_given_back.get() || world.sites[0].position().await > taken);
+        world.buckets[0].set_conditions(FAIR_WEATHER);
+        world.until_stopped(0).await;
+        assert_eq!(world.rejoin(0).await, Answer::Follows);
+        world.record.lock().is_resting = false;
+        world.check_converges(1).await;
+    });
+    assert!(has_given_back.get(), "no seed had a batch to undo");
+}
+
+#[test]
+fn each_region_that_is_forced_in_turn_begins_beyond_all_earlier_values() {
+    for_seeds(false, async |world| {
+        let mut writer = 0;
+        for _ in 0..=world.sim.rng().below(2) {
+            if writer == 1 {
+                assert_eq!(world.rejoin(0).await, Answer::Follows);
+                world.sim.sleep(30 * SECOND).await;
+            }
+            writer = 1 - writer;
+            world.promote(writer, Manner::Planned).await;
+            world.until_commits_in(writer).await;
+        }
+        for _ in 0..5 {
+            world.sim.sleep(world.sim.rng().duration(2 * SECOND..15 * SECOND)).await;
+            writer = 1 - writer;
+            let earlier = world.record.lock().told.len();
+            world.sites[writer].insist(Order::Promote(Manner::Forced)).await;
+            world.until_stopped(1 - writer).await;
+            world.until_commits_in(writer).await;
+            let told = world.record.lock().told.clone();
+            let is_new = |at: usize| at >= earlier && told[at].region == writer;
+            let drawn = |new: bool| {
+                let chosen = told.iter().enumerate().filter(move |&(at, _)| is_new(at) == new);
+                chosen.filter_map(|(_, it)| it.drawn)
+            };
+            let (most, least) = (drawn(false).max().unwrap(), drawn(true).min().unwrap());
+            assert!(least > most + 500_000, "{least} follows {most}");
+        }
+    });
 }
 
 #[test]
