@@ -1,12 +1,12 @@
 """Promised: one client's statement does not stop the others (docs/reference/limits.md).
 
-A role that may write to one table floods a channel, and a listener that is busy in a transaction is ended. The control floods another channel.
+A role with no rights floods a channel, and a listener that is busy in a transaction is ended. The control floods another channel.
 """
 from rig import Cluster, args, verdict
 
 with Cluster(client_memory_mb=64) as cluster:
     listener = cluster.session()
-    listener.must("CREATE ROLE guest LOGIN PASSWORD 'pw'; CREATE TABLE notes (); GRANT INSERT ON notes TO guest")
+    listener.must("CREATE ROLE guest LOGIN PASSWORD 'pw'")
     listener.must("LISTEN paid")
     listener.must("BEGIN")
     guest = cluster.session(user="guest", password="pw")

@@ -20,12 +20,8 @@ Closing it takes rights on channels, which is a new feature. The delay by senior
 ## Test
 [The verdict](../rows-views-and-revocations.md#five-verdicts) compares it with PostgreSQL.
 
-## A share for each role
+## A share for each role, which was undone
 The choice need not be the same for every notifier. A payment writes to a table, and a role with no rights cannot. So a role that may write to no lasting table gets `54000` once its undelivered notifications take a quarter of the queue, unless it could end every listener anyway.
 Any other role is never refused. Going by whether the transaction had written was the first idea, but anybody can write to a temporary table.
 
-**Cost.** A stuck listener can now fail such a role's notifications, as on PostgreSQL.
-
-**Still open.** A role that can write to some table can flood as before, which the script now shows, and so can several roles together. The delay by seniority was not looked into.
-
-The test is `a_role_that_writes_to_no_table_cannot_end_a_listener_by_a_flood` in `crates/server/tests/server/notify.rs`. The finder's script, which was on record as failing, passed after the fix. The Rust test was written afterwards, and was not run on the old code.
+It failed the payments of roles that write through columns' grants or views ([W14305](W14305-a-stuck-listener-stopped-payments.md)), and a flooder could pass it ([W14306](W14306-a-flood-passed-for-a-definers.md)). So any role can flood again, and [the script](../../checks/known-bugs/N112-any-role-can-end-a-listener.py) is expected to fail.

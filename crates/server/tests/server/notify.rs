@@ -180,26 +180,22 @@ async fn a_listener_that_falls_behind_is_ended_and_nobody_else_suffers() {
 }
 
 #[tokio::test]
-async fn a_role_that_writes_to_no_table_cannot_end_a_listener_by_a_flood() {
+async fn a_stuck_listener_fails_no_payment_however_its_role_may_write() {
     let node = Node::writer();
     node.engine.memory().set_limit(64 << 20);
-    let (mut busy, mut sender) = (listener(&node).await, node.raw().await);
-    busy.query("CREATE ROLE guest; CREATE ROLE app; CREATE TABLE t (); GRANT INSERT ON t TO app")
-        .await;
-    busy.query("BEGIN").await;
+    let mut payer = node.raw().await;
+    let schema = "CREATE TABLE t (cents int); INSERT INTO t VALUES (0); CREATE VIEW v AS TABLE t;
+        CREATE FUNCTION pay() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'UPDATE t SET cents = 1';
+        CREATE ROLE app; GRANT UPDATE (cents) ON t TO app; GRANT UPDATE ON v TO app; SET ROLE app";
+    payer.query(schema).await;
     let burst = "SELECT count(pg_notify('c', lpad(i::text, 7999))) FROM generate_series(1, 100) i";
-    sender.query("SET ROLE guest; CREATE TEMP TABLE own ()").await;
-    let mut answer = String::new();
-    for _ in 0..20 {
-        answer = sender.query(burst).await;
-    }
-    assert!(answer.ends_with("ERROR 54000, ready I"), "{answer}");
-    assert_eq!(busy.query("SELECT 1").await, "T, (1), SELECT 1, ready T");
-
-    // Nor can the listener stop a role that does write.
-    sender.query("SET ROLE app").await;
-    for _ in 0..20 {
-        assert_eq!(sender.query(burst).await, "T, (100), SELECT 1, ready I");
+    for payment in ["UPDATE t SET cents = 1", "UPDATE v SET cents = 1", "SELECT pay()"] {
+        let mut stuck = listener(&node).await;
+        stuck.query("BEGIN").await;
+        for _ in 0..20 {
+            let answer = payer.query(&format!("{payment}; {burst}")).await;
+            assert!(answer.ends_with("T, (100), SELECT 1, ready I"), "{payment}: {answer}");
+        }
     }
 }
 

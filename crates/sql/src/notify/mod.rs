@@ -9,7 +9,7 @@ mod queue;
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use ledgerline_catalog::{EngineResult, Oid, Privileges};
+use ledgerline_catalog::EngineResult;
 use ledgerline_engine::{Client, Error, LockMode, LockName, Ticket, Wait};
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, bail, error};
@@ -17,7 +17,7 @@ pub(crate) use listener::Listener;
 pub(crate) use queue::Queue;
 
 use crate::Context;
-use crate::session::{Backend, OpenId};
+use crate::session::OpenId;
 use crate::system_object::function::text;
 use crate::system_object::{Function, builtins};
 
@@ -49,8 +49,6 @@ pub(crate) struct Pending {
     /// The sum of the actions' sizes.
     bytes: usize,
     memory: Charge,
-    /// The current role at the last notification, which in a `SECURITY DEFINER` routine is its owner.
-    role: Oid,
 }
 
 /// Holds [`ORDER_LOCK`] until it is dropped.
@@ -150,16 +148,10 @@ impl Context {
     fn ask(&mut self, action: Action) -> Result<()> {
         // One transaction must never be enough to make a listener seem to lag.
         let max_bytes = self.session.node.notifications.capacity() / 2;
-        let (account, role) = (self.txn.client().account(), self.session.role());
+        let account = self.txn.client().account();
         let pending = self.transaction.pending_notify.get_or_insert_with(|| {
             let memory = account.charge();
-            Box::new(Pending {
-                actions: Vec::new(),
-                distinct: HashSet::new(),
-                bytes: 0,
-                memory,
-                role,
-            })
+            Box::new(Pending { actions: Vec::new(), distinct: HashSet::new(), bytes: 0, memory })
         });
         if matches!(&action, Action::Notify(it) if pending.distinct.contains(it)) {
             return Ok(());
@@ -172,7 +164,6 @@ impl Context {
         pending.bytes = bytes;
         if let Action::Notify(notification) = &action {
             pending.distinct.insert(notification.clone());
-            pending.role = role;
         }
         pending.actions.push(action);
         Ok(())
@@ -185,10 +176,10 @@ impl Context {
         pending: Box<Pending>,
         unmarked: Option<&OpenId>,
     ) -> Result<Ticket> {
-        let Pending { actions, distinct, memory, role, .. } = *pending;
+        let Pending { actions, distinct, memory, .. } = *pending;
         let notifies = !distinct.is_empty();
         drop(distinct);
-        let _order = match self.prepare_to_notify(&actions, notifies, role).await {
+        let _order = match self.prepare_to_notify(&actions, notifies).await {
             Ok(order) => order,
             Err(error) => {
                 self.session.owed.ticket.merge(self.txn.rollback_in_place());
@@ -216,7 +207,7 @@ impl Context {
         drop(memory);
         if notifies {
             let ticket = ticket.for_observer();
-            session.node.notifications.publish(&session.backend, role, notifications, ticket);
+            session.node.notifications.publish(&session.backend, notifications, ticket);
         }
         Ok(ticket)
     }
@@ -226,7 +217,6 @@ impl Context {
         &mut self,
         actions: &[Action],
         notifies: bool,
-        role: Oid,
     ) -> Result<Option<OrderGuard>> {
         // Under the lock this would wait for a retry that waits for the lock.
         self.txn.let_seniors_pass().await.sql()?;
@@ -240,36 +230,12 @@ impl Context {
         client.lock_for_session(ORDER_LOCK, LockMode::Exclusive, Wait::Block).await.sql()?;
         let order = OrderGuard(client);
         self.session.check_interrupt()?;
-        if self.session.node.notifications.is_over_share(role) {
-            self.refuse_flood(role)?;
-        }
         // A notification may announce what its client committed just before, without reading it.
         self.txn.depend_on_all_commits().sql()?;
         // That covers only this term. A payload may also come of a read in an earlier one, whose
         // reply is still held because a failover has lost what it read.
         self.session.earlier_replies.check().transpose().sql()?;
         Ok(Some(order))
-    }
-
-    /// When the queue is full, either a notifier or a listener must lose. A role that writes to tables never does, or any
-    /// listener could stop its payments. Any other role does, unless it could end every listener anyway.
-    #[cold]
-    fn refuse_flood(&self, role: Oid) -> Result<()> {
-        let catalog = &self.catalog;
-        let mut lasting = catalog
-            .user_relations()
-            .filter(|it| it.table().is_some() && !catalog.is_temporary(it.schema));
-        let writes = Privileges::INSERT.with(Privileges::UPDATE).with(Privileges::DELETE);
-        let may_end =
-            |listener: &Arc<Backend>| catalog.may_signal(role, listener.activity.lock().role);
-        if catalog.is_superuser(role)
-            || lasting.any(|table| catalog.privileges(role, &**table).intersects(writes))
-            || self.session.node.notifications.listeners().iter().all(may_end)
-        {
-            return Ok(());
-        }
-        Err(error!(PROGRAM_LIMIT_EXCEEDED, "too many of this role's notifications wait for their listeners")
-            .with_hint("Retry once the listeners have ended their transactions, and have read what they were sent."))
     }
 }
 

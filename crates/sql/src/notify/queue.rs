@@ -2,10 +2,8 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
-use ledgerline_catalog::{DatabaseId, Oid};
+use ledgerline_catalog::DatabaseId;
 use ledgerline_engine::Ticket;
 use ledgerline_memory::{Account, Budget, Charge};
 use ledgerline_value::panics::Mutex;
@@ -17,9 +15,6 @@ use crate::session::{Backend, Interrupt};
 /// The queue may take this fraction of the node's memory budget. Past that, the listeners that are
 /// furthest behind are ended. PostgreSQL fails those who notify instead, who are not at fault.
 const BUDGET_SHARE: usize = 8;
-/// A role whose undelivered notifications take this fraction of the queue may be flooding a channel. One transaction
-/// adds at most a half, so a role that is stopped here cannot overflow the queue.
-const ROLE_SHARE: usize = 4;
 /// What is charged for a batch's place in an inbox, which doubles as it grows.
 const ENTRY_BYTES: usize = 2 * size_of::<Arc<Batch>>();
 /// An inbox that has room for no more batches than this keeps its buffer when it is empty.
@@ -39,8 +34,6 @@ type Inboxes = FxHashMap<i32, Arc<Inbox>>;
 struct Listeners {
     all: Inboxes,
     by_channel: HashMap<Arc<str>, Inboxes>,
-    /// The bytes of each role's batches that some listener has yet to be sent.
-    by_role: FxHashMap<Oid, Arc<AtomicUsize>>,
 }
 
 /// One transaction's notifications.
@@ -51,14 +44,6 @@ pub(super) struct Batch {
     pub ticket: Ticket,
     bytes: usize,
     _memory: Charge,
-    /// Its role's entry in [`Listeners::by_role`].
-    roles_bytes: Arc<AtomicUsize>,
-}
-
-impl Drop for Batch {
-    fn drop(&mut self) {
-        self.roles_bytes.fetch_sub(self.bytes, Relaxed);
-    }
 }
 
 /// The side of a listener that those who notify can reach.
@@ -130,23 +115,11 @@ impl Queue {
         }
     }
 
-    /// Whether more notifications of this role's could soon cost a listener its session.
-    pub(super) fn is_over_share(&self, role: Oid) -> bool {
-        let share = self.capacity() / ROLE_SHARE;
-        self.account.bytes() > share
-            && self.listeners.lock().by_role.get(&role).is_some_and(|it| it.load(Relaxed) > share)
-    }
-
-    pub(super) fn listeners(&self) -> Vec<Arc<Backend>> {
-        self.listeners.lock().all.values().map(|inbox| inbox.backend.clone()).collect()
-    }
-
     /// Gives a commit's notifications to all in its database who listen on any of their channels.
     /// The caller keeps the calls in commit order. It never waits for a listener.
     pub(super) fn publish(
         &self,
         sender: &Backend,
-        role: Oid,
         notifications: Vec<Notification>,
         ticket: Ticket,
     ) {
@@ -156,10 +129,7 @@ impl Queue {
         // The sender has just given up a charge for the same memory.
         let mut memory = self.account.charge();
         memory.force(bytes);
-        let roles_bytes = self.listeners.lock().by_role.entry(role).or_default().clone();
-        roles_bytes.fetch_add(bytes, Relaxed);
-        let batch =
-            Arc::new(Batch { sender, notifications, ticket, bytes, _memory: memory, roles_bytes });
+        let batch = Arc::new(Batch { sender, notifications, ticket, bytes, _memory: memory });
         let channels: HashSet<_> =
             batch.notifications.iter().map(|it| it.channel_and_payload().0).collect();
 
