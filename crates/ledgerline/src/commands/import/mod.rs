@@ -88,7 +88,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     accept_locale_change: Vec<String>,
     /// Move although this object or setting, as a refusal names it, is not the same in Ledgerline. May be repeated
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["fails_back", "abort"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["fails_back", "abort", "skip_comparison", "accept_loss"])]
     accept_difference: Vec<String>,
     /// Fail back: stop Ledgerline's writes, wait until the source has every commit, set its sequences, and open it
     #[arg(long = "return", group = "step")]
