@@ -5,6 +5,8 @@
 //! connect make their tables without the right to write to them. That would stop the way back's subscriber too, which
 //! writes as a table's owner, so it is done only if there is no way back.
 
+use std::collections::BTreeMap;
+
 use ledgerline_source::Connection;
 use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::state;
@@ -14,6 +16,7 @@ use super::schema::RELATIONS;
 use super::sides::Side;
 
 const WRITES: &str = "INSERT, UPDATE, DELETE, TRUNCATE";
+const CAN_ACT_FOR: &str = "NOT rolsuper AND pg_has_role(r.oid, 'USAGE')";
 
 /// The statements that make the event trigger. Its function runs as the login, who can use the guard's schema.
 pub fn watch() -> String {
@@ -52,41 +55,67 @@ pub async fn may_watch(source: &mut Side) -> anyhow::Result<bool> {
     source.retry(ask).await
 }
 
-/// The roles, quoted, for which the login can act, and which can write to the tables that they make.
-pub async fn creators(source: &mut Side) -> anyhow::Result<Vec<String>> {
-    source.column(&roles_query(false)).await
+/// By each role's quoted name, those of [`WRITES`] that it gets on the tables that it makes, as a list in SQL.
+pub type Creators = BTreeMap<String, String>;
+
+/// The roles for which the login can act, and which can write to the tables that they make.
+pub async fn creators(source: &mut Side) -> anyhow::Result<Creators> {
+    let mut creators = default_rights(source, CAN_ACT_FOR).await?;
+    creators.retain(|_, rights| !rights.is_empty());
+    Ok(creators)
 }
 
-/// The same for those that cannot, as after [`bar`].
-pub async fn barred(source: &mut Side) -> anyhow::Result<Vec<String>> {
-    source.column(&roles_query(true)).await
+/// Stands in for a lost note of [`creators`]. Ledgerline was given the same default privileges, and only it can tell
+/// which rights [`bar`] took and which a role had given up.
+pub async fn barred(source: &mut Side, target: Option<&mut Side>) -> anyhow::Result<Creators> {
+    let mut barred = default_rights(source, CAN_ACT_FOR).await?;
+    barred.retain(|_, rights| rights.is_empty());
+    if barred.is_empty() {
+        return Ok(barred);
+    }
+    say!(
+        "If the source has got tables since the move, grant their owners the right to write to them."
+    );
+    let Some(target) = target else {
+        let roles = Vec::from_iter(barred.into_keys()).join(", ");
+        say!("Give that right back to {roles} with ALTER DEFAULT PRIVILEGES too.");
+        return Ok(Creators::new());
+    };
+    let mut former = default_rights(target, "true").await?;
+    former.retain(|role, rights| barred.contains_key(role) && !rights.is_empty());
+    Ok(former)
 }
 
-fn roles_query(is_barred: bool) -> String {
-    format!(
-        "SELECT quote_ident(rolname) FROM pg_roles r
-         WHERE rolname !~ '^pg_' AND NOT rolsuper AND pg_has_role(r.oid, 'USAGE') AND {is_barred} = EXISTS (
-             SELECT FROM pg_default_acl WHERE defaclrole = r.oid AND defaclnamespace = 0 AND defaclobjtype = 'r'
-                 AND NOT defaclacl @> makeaclitem(r.oid, r.oid, 'INSERT', false))"
-    )
+async fn default_rights(side: &mut Side, condition: &str) -> anyhow::Result<Creators> {
+    let sql = format!(
+        "SELECT quote_ident(rolname), CASE WHEN d.oid IS NULL THEN '{WRITES}' ELSE (
+                SELECT coalesce(string_agg(privilege_type, ', '), '') FROM aclexplode(nullif(defaclacl, '{{}}'))
+                WHERE grantee = r.oid AND privilege_type = ANY (string_to_array('{WRITES}', ', '))) END
+         FROM pg_roles r LEFT JOIN pg_default_acl d ON defaclrole = r.oid AND defaclnamespace = 0 AND defaclobjtype = 'r'
+         WHERE rolname !~ '^pg_' AND {condition}"
+    );
+    Ok(side.query(&sql).await?.into_iter().map(|[role, rights]| (role, rights)).collect())
 }
 
-pub fn bar(creators: &[String]) -> String {
+pub fn bar(creators: &Creators) -> String {
     let revoke = |role| {
         format!("ALTER DEFAULT PRIVILEGES FOR ROLE {role} REVOKE {WRITES} ON TABLES FROM {role};")
     };
-    creators.iter().map(revoke).collect()
+    creators.keys().map(revoke).collect()
 }
 
 /// Undoes [`bar`], also for the tables and views that have been made since. Those are the ones whose owner lacks
 /// every right to write, and which are newer than the guard. Without the guard they cannot be told.
-pub fn unbar(creators: &[String]) -> String {
+pub fn unbar(creators: &Creators) -> String {
     let mut body = String::new();
-    for role in creators {
+    for (role, held) in creators {
+        // The note is read from the source, so only known words of it are run.
+        let rights =
+            Vec::from_iter(WRITES.split(", ").filter(|right| held.contains(right))).join(", ");
         let role = quote_literal(role);
         body += &format!(
             "IF to_regrole({role}) IS NOT NULL THEN
-                 EXECUTE format('ALTER DEFAULT PRIVILEGES FOR ROLE %1$s GRANT {WRITES} ON TABLES TO %1$s', {role});
+                 EXECUTE format('ALTER DEFAULT PRIVILEGES FOR ROLE %1$s GRANT {rights} ON TABLES TO %1$s', {role});
                  FOR it IN SELECT name FROM {RELATIONS}
                      WHERE relkind IN ('r', 'p', 'v') AND relowner = to_regrole({role})
                          AND to_regnamespace('{NAME}') IS NOT NULL
@@ -94,7 +123,7 @@ pub fn unbar(creators: &[String]) -> String {
                          AND c.oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = '{NAME}')
                          AND (relkind <> 'v' OR c.oid > to_regnamespace('{NAME}')::oid)
                  LOOP
-                     EXECUTE format('GRANT {WRITES} ON %s TO %s', it, {role});
+                     EXECUTE format('GRANT {rights} ON %s TO %s', it, {role});
                  END LOOP;
              END IF;"
         );

@@ -61,13 +61,13 @@ impl Pause {
 
     /// Returns how a source that has moved was before that. The note of it may have been dropped with the guard, and an
     /// earlier release made none. But Ledgerline's database was given the same limit, setting and grants.
-    pub async fn stored(source: &mut Side, target: Option<&mut Side>) -> anyhow::Result<Pause> {
+    pub async fn stored(source: &mut Side, mut target: Option<&mut Side>) -> anyhow::Result<Pause> {
         if let Some(pause) = Pause::stored_note(source).await? {
             return Ok(pause);
         }
         let is_closed_by_grants = Pause::of_settings(source).await?.limit != 0;
         let mut pause = Pause { limit: -1, has_moved: true, ..Pause::default() };
-        if let Some(target) = target {
+        if let Some(target) = target.as_deref_mut() {
             pause = Pause::of_settings(target).await?;
             pause.admission = Some(Admission::read(target).await?).filter(|_| is_closed_by_grants);
         } else if is_closed_by_grants {
@@ -76,12 +76,7 @@ impl Pause {
             );
         }
         if is_closed_by_grants {
-            pause.barred_creators = new_tables::barred(source).await?;
-        }
-        if !pause.barred_creators.is_empty() {
-            say!(
-                "If the source has got tables since the move, grant their owners the right to write to them."
-            );
+            pause.barred_creators = new_tables::barred(source, target).await?;
         }
         Ok(pause)
     }

@@ -51,9 +51,9 @@ pub struct Pause {
     /// Whether an earlier move had closed it, whose guard must outlast this pause.
     #[serde(default)]
     pub had_moved: bool,
-    /// The roles that get no right to write to their new tables once the source has moved.
+    /// The roles that get no right to write to their new tables once the source has moved, with the rights that they got.
     #[serde(default)]
-    pub barred_creators: Vec<String>,
+    pub barred_creators: super::new_tables::Creators,
     /// Release 0.3.0 did not note it.
     #[serde(default)]
     pub destination: Option<Destination>,
