@@ -15,7 +15,7 @@ use ledgerline_value::state::{FEATURE_NOT_SUPPORTED, UNDEFINED_OBJECT};
 use super::sides::{Side, explain};
 use super::{Import, login};
 
-/// These change no answer. A star stands for any ending.
+/// These change no answer. A star stands for any ending without a dot, since a name with one is an application's own.
 const HARMLESS: [&str; 6] = [
     // Plans.
     "constraint_exclusion cpu_* cursor_tuple_fraction default_statistics_target effective_* enable_* force_parallel_mode
@@ -73,7 +73,10 @@ pub struct LastRead {
 /// Whether a statement may store or answer something else under another value.
 pub fn matters(name: &str) -> bool {
     let mut patterns = HARMLESS.iter().flat_map(|list| list.split_whitespace());
-    !patterns.any(|it| it.strip_suffix('*').map_or(name == it, |start| name.starts_with(start)))
+    !patterns.any(|pattern| match pattern.strip_suffix('*') {
+        Some(start) => name.strip_prefix(start).is_some_and(|ending| !ending.contains('.')),
+        None => name == pattern,
+    })
 }
 
 /// The name by which the operator accepts a difference.
@@ -87,7 +90,14 @@ pub fn plain(name: &str, value: &str) -> String {
     let has = |words: &[&'static str]| words.iter().copied().find(|word| lower.contains(word));
     match (name, &*lower) {
         ("role", _) => value.into(),
-        ("search_path", _) => value.replace(", ", ","),
+        ("search_path", _) => {
+            // Every second piece is a quoted name.
+            let pieces = value.split('"').enumerate().map(|(place, piece)| match place % 2 {
+                0 => piece.replace(", ", ","),
+                _ => piece.to_owned(),
+            });
+            Vec::from_iter(pieces).join("\"")
+        }
         _ if name.contains('.') && !name.starts_with("plpgsql.") => value.into(),
         ("datestyle", _) => {
             let order = match has(&["noneuro", "euro", "dmy", "ymd"]) {
@@ -269,5 +279,21 @@ mod tests {
         for name in ["work_mem", "enable_seqscan", "pg_stat_statements.max"] {
             assert!(!matters(name), "{name}");
         }
+    }
+
+    #[test]
+    fn an_applications_setting_matters_whatever_it_begins_with() {
+        let patterns = HARMLESS.iter().flat_map(|list| list.split_whitespace());
+        for pattern in patterns.filter(|pattern| !pattern.contains('.')) {
+            let name = format!("{}.cents", pattern.replace('*', "fare"));
+            assert!(matters(&name), "{name}");
+        }
+    }
+
+    #[test]
+    fn only_the_spaces_between_a_paths_names_are_ignored() {
+        let path = |value| plain("search_path", value);
+        assert_eq!(path(r#""$user", public"#), path(r#""$user",public"#));
+        assert_ne!(path(r#""a, b""#), path(r#""a,b""#));
     }
 }

@@ -29,6 +29,11 @@ const CHANGES: &str = r#"
     ALTER TABLE {t} ADD CONSTRAINT k FOREIGN KEY (n) REFERENCES {t} | ALTER TABLE {t} DROP CONSTRAINT k, ADD CONSTRAINT k FOREIGN KEY (n) REFERENCES {t} ON DELETE CASCADE | constraint k on public.{t}
     CREATE UNIQUE INDEX {t}_i ON {t} (n) | DROP INDEX {t}_i; CREATE UNIQUE INDEX {t}_i ON {t} (n) WHERE s IN ('a', 'b') | index public.{t}_i
     CREATE UNIQUE INDEX {t}_i ON {t} (n) | DROP INDEX {t}_i; CREATE UNIQUE INDEX {t}_i ON {t} (n) NULLS NOT DISTINCT | index public.{t}_i
+    CREATE UNIQUE INDEX {t}_i ON {t} (split_part(s, ' WHERE ', 2)) | DROP INDEX {t}_i; CREATE UNIQUE INDEX {t}_i ON {t} (split_part(s, ' WHERE ', 1)) | index public.{t}_i
+    ALTER TABLE {t} ADD at timestamptz | +CREATE UNIQUE INDEX {t}_i ON {t} (trim(s) DESC, ((at AT TIME ZONE 'UTC')::date)) WITH (fillfactor = 70) WHERE n > 0 | index public.{t}_i
+    | +ALTER TABLE {t} ADD tip numeric(8, 2) DEFAULT NULL, ADD note varchar(80) DEFAULT NULL | column tip of public.{t}
+    ALTER TABLE {t} ALTER s SET DEFAULT 'json' | ALTER TABLE {t} ALTER s SET DEFAULT '"json"' | column s of public.{t}
+    ALTER DATABASE {db} SET max_fare.cents = 1 | ALTER DATABASE {db} SET max_fare.cents = 2 | setting max_fare.cents
     CREATE TRIGGER g BEFORE UPDATE ON {t} FOR EACH ROW EXECUTE FUNCTION pass() | ALTER TABLE {t} DISABLE TRIGGER g | trigger g on public.{t}
     CREATE TRIGGER g BEFORE UPDATE ON {t} FOR EACH ROW EXECUTE FUNCTION pass() | CREATE OR REPLACE TRIGGER g BEFORE UPDATE ON {t} FOR EACH ROW WHEN (old.s IN ('a', 'b')) EXECUTE FUNCTION pass() | trigger g on public.{t}
     CREATE POLICY p ON {t} USING (n > 0) | ALTER POLICY p ON {t} USING (n BETWEEN 1 AND 5 AND s = current_user) | policy p on public.{t}
@@ -98,17 +103,21 @@ async fn a_change_to_either_side_is_named_until_the_other_has_it_too() {
 #[tokio::test(flavor = "multi_thread")]
 async fn what_differs_on_both_sides_or_is_in_no_compared_catalog_is_refused_until_it_is_accepted() {
     let (cluster, postgres, [ours, theirs]) = servers().await;
-    query(&theirs, "CREATE VIEW fee AS SELECT 1 AS cents").await.unwrap();
+    let schema = r#"CREATE VIEW fee AS SELECT 1 AS cents; CREATE TABLE t (id int PRIMARY KEY, s text COLLATE "C")"#;
+    query(&theirs, schema).await.unwrap();
     succeed(&mut import(&cluster, &postgres, "")).await;
     query(&ours, "CREATE OR REPLACE VIEW fee AS SELECT 2 AS cents").await.unwrap();
     let changes = "CREATE OR REPLACE VIEW fee AS SELECT 3 AS cents; CREATE CAST (date AS int) WITHOUT FUNCTION;
         ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR asciiword WITH simple;
         ALTER DATABASE ledgerline SET timezone_abbreviations = 'India'";
     query(&theirs, changes).await.unwrap();
+    let namesake = r#"CREATE COLLATION public."C" FROM "POSIX"; ALTER TABLE t ALTER s TYPE text COLLATE public."C""#;
+    query(&theirs, namesake).await.unwrap();
     let printed = failure(import(&cluster, &postgres, "--finish")).await;
     let mut accepting = import(&cluster, &postgres, "--finish");
     for object in [
         "view public.fee",
+        "column s of public.t",
         "cast from date to integer",
         "the change to text search configuration english",
         "setting timezone_abbreviations",

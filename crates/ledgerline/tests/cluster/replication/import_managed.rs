@@ -265,3 +265,62 @@ async fn a_login_whose_password_is_hidden_is_not_taken_for_another_of_its_name()
     query(&ours, remedy).await.unwrap();
     cluster.run(&check).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_return_gives_an_owner_only_the_rights_that_the_move_took() {
+    let (cluster, _postgres, dsn, _) = managed_source().await;
+    let (from, superuser) = (as_role(&dsn, "master"), connect(&dsn).await.unwrap());
+    let append_only = "ALTER DEFAULT PRIVILEGES FOR ROLE master REVOKE UPDATE, DELETE, TRUNCATE ON TABLES FROM master";
+    query(&superuser, append_only).await.unwrap();
+    let defaults = "SELECT defaclacl::text FROM pg_default_acl";
+    let before = query(&superuser, defaults).await.unwrap();
+    let call = format!("import --from {from}");
+    for (database, has_note) in [("first", true), ("second", false)] {
+        query(&cluster.writer().await, &format!("CREATE DATABASE {database}")).await.unwrap();
+        let call = format!("{call} --database {database}");
+        cluster.run(&call).await;
+        cluster.run(&format!("{call} --finish")).await;
+        let change = match has_note {
+            true => "CREATE TABLE entries (id int PRIMARY KEY)",
+            false => "DROP SCHEMA ledgerline_closed CASCADE",
+        };
+        let change = format!("BEGIN READ WRITE; {change}; COMMIT");
+        query(&connect(&from).await.unwrap(), &change).await.unwrap();
+        cluster.run(&format!("{call} --return --accept-loss")).await;
+        let owner = connect(&from).await.unwrap();
+        assert_eq!(query(&owner, defaults).await.unwrap(), before, "{database}");
+        if has_note {
+            query(&owner, "INSERT INTO entries VALUES (1)").await.unwrap();
+            let refusal = query(&owner, "DELETE FROM entries").await.unwrap_err();
+            assert_eq!(refusal.code().unwrap().code(), "42501");
+            query(&owner, "DROP TABLE entries").await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_of_a_role_that_the_login_cannot_become_is_compared_without_the_logins_rights() {
+    let (cluster, _postgres, dsn, _) = managed_source().await;
+    let theirs = connect(&dsn).await.unwrap();
+    let schema = "CREATE ROLE analyst; SET ROLE master; CREATE SCHEMA reports; GRANT ALL ON SCHEMA reports TO analyst;
+        CREATE FUNCTION reports.look(int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN current_user <> 'master'; END $$;
+        SET ROLE analyst; CREATE DOMAIN reports.watched AS int CHECK (reports.look(VALUE))";
+    query(&theirs, schema).await.unwrap();
+    let call = format!("import --from {}", as_role(&dsn, "master"));
+    cluster.run(&call).await;
+    // Under the login the literal breaks its check.
+    let view = |last: u8| {
+        format!(
+            "SET ROLE analyst;
+             CREATE OR REPLACE VIEW reports.v AS SELECT '{{1}}'::reports.watched[] AS list WHERE 1 IN (1, {last})"
+        )
+    };
+    query(&cluster.writer().await, &view(2)).await.unwrap();
+    query(&theirs, &view(3)).await.unwrap();
+    let printed = failure(cluster.command(&format!("{call} --finish"))).await;
+    assert!(printed.contains("view reports.v: "), "{printed}");
+    query(&theirs, &view(2)).await.unwrap();
+    cluster.run(&format!("{call} --finish")).await;
+    let left = "SELECT count(*) FROM pg_roles WHERE rolname = 'ledgerline_probe'";
+    assert_eq!(query(&connect(&dsn).await.unwrap(), left).await.unwrap(), "0");
+}

@@ -6,7 +6,7 @@
 --
 -- A row has an object, some of its properties, and their frames. A property has a frame if it is SQL that the two sides
 -- may spell differently. The frame is the text before and after it in a statement that makes the source spell it anew,
--- and the object's owner.
+-- and the object's owner. An index's also has the statement that makes its table.
 WITH schemas AS (
     SELECT oid, nspname FROM pg_namespace
     WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'ledgerline_way_back', 'ledgerline_closed')
@@ -89,6 +89,7 @@ UNION ALL SELECT format('column %s of %s', attname, name),
             || jsonb_build_object(
                 'type', format_type(atttypid, atttypmod),
                 'collation', nullif(collname::text, 'default'),
+                'collation from', nullif(collnamespace::regnamespace::text, 'pg_catalog'),
                 -- The import rewords these three, and says so.
                 'attgenerated', attgenerated <> '',
                 'attidentity', CASE WHEN NOT shares_identities THEN nullif(attidentity::text, '') END,
@@ -98,7 +99,9 @@ UNION ALL SELECT format('column %s of %s', attname, name),
         'position', row_number() OVER (PARTITION BY attrelid ORDER BY attnum),
         'default', CASE WHEN shares_identities AND attidentity <> '' THEN format('nextval(%L::regclass)',
                 pg_get_serial_sequence(pg_partition_root(attrelid)::text, attname))
-            ELSE pg_get_expr(adbin, adrelid) END),
+            -- PostgreSQL stores DEFAULT NULL if the type has a length. It means something only over a domain's default.
+            WHEN pg_get_expr(adbin, adrelid) !~ '^NULL(::|$)' OR atttypid IN (SELECT oid FROM pg_type WHERE typtype = 'd')
+                THEN pg_get_expr(adbin, adrelid) END),
     jsonb_build_object('default', CASE WHEN attgenerated <> '' THEN frame
         ELSE jsonb_build_array(frame ->> 0, format(')::%s', format_type(atttypid, NULL)), frame ->> 2) END)
     FROM relations r JOIN pg_attribute x ON attrelid = r.oid
@@ -125,8 +128,11 @@ UNION ALL SELECT 'index ' || r.name,
     to_jsonb(x) - '{indexrelid,indrelid,indkey,indcollation,indclass,indoption,indexprs,indpred}'::text[]
         - '{indisclustered,indcheckxmin,indisready,indislive,indisreplident}'::text[]
         || jsonb_build_object('predicate', pg_get_expr(indpred, indrelid), 'table', t.name,
-            'definition', substring(regexp_replace(pg_get_indexdef(indexrelid), '( WITH \([^()]*\))?( WHERE .*)?$', '') FROM ' USING (.*)')),
-    jsonb_build_object('predicate', t.frame, 'definition', NULL)
+            'definition', substring(regexp_replace(
+                replace(pg_get_indexdef(indexrelid), coalesce(' WHERE ' || pg_get_expr(indpred, indrelid), ''), ''),
+                ' WITH \([^()]*\)$', '') FROM ' USING (.*)')),
+    jsonb_build_object('predicate', t.frame, 'definition', jsonb_build_array('CREATE UNIQUE INDEX ON pg_temp.probe USING ', '',
+        t.frame ->> 2, format('CREATE TEMP TABLE probe (LIKE %s);', indrelid::regclass)))
     FROM relations r JOIN pg_index x ON indexrelid = r.oid JOIN relations t ON t.oid = indrelid
     WHERE indisunique AND indisvalid AND indexrelid NOT IN (SELECT conindid FROM pg_constraint WHERE contype IN ('p', 'u'))
 
@@ -165,6 +171,7 @@ UNION ALL SELECT object,
         || jsonb_build_object(
             'base', format_type(nullif(typbasetype, 0), typtypmod),
             'collation', nullif(collname::text, 'default'),
+            'collation from', nullif(collnamespace::regnamespace::text, 'pg_catalog'),
             'default', pg_get_expr(typdefaultbin, 0),
             'labels', (SELECT jsonb_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = x.oid)),
     jsonb_build_object('default', jsonb_build_array(frame ->> 0, format(')::%s', format_type(typbasetype, NULL)), frame ->> 2))

@@ -104,9 +104,10 @@ impl Definitions {
     pub async fn of_source(import: &mut Import) -> anyhow::Result<Definitions> {
         let mut theirs = import.source.retry(catalogs::read).await?;
         for object in theirs.0.values_mut() {
-            object.properties.retain(|name, value| {
-                name != "collation" || !locale::is_dropped(value, &import.accepted_locales)
-            });
+            let collation = object.properties.get("collation");
+            if collation.is_some_and(|name| locale::is_dropped(name, &import.accepted_locales)) {
+                object.properties.retain(|name, _| !name.starts_with("collation"));
+            }
         }
         for name in catalogs::uncompared(&mut import.source).await? {
             theirs.0.insert(name, Object::default());
@@ -225,7 +226,8 @@ async fn differences(import: &mut Import) -> anyhow::Result<Vec<String>> {
             let frame = object.frames.get(mismatch.property);
             let is_alike = match (frame, mismatch.theirs, mismatch.ours) {
                 _ if known.contains(&digest) => true,
-                (Some(frame), Some(theirs), Some(ours)) => {
+                // A setting's value is no SQL.
+                (Some(frame), Some(theirs), Some(ours)) if mismatch.property != "value" => {
                     spelling::mean_the_same(source, frame.as_ref(), theirs, ours).await?
                 }
                 _ => false,
