@@ -24,6 +24,9 @@ One round was not enough either, as PostgreSQL spells its own text for `IN` othe
 ## Settings
 PostgreSQL's own categories would have made a short list of harmless ones, but `pg_settings` translates them. So the list has names and prefixes, and only settings that a session could set are looked at.
 
+## What a tester found
+[The test](testing/import-compares-everything.md) found the faults where SQL or names were handled as plain text: a prefix that matched custom settings, and replacements that reached into literals. Our trial had also lacked indexes on expressions that the sides print differently.
+
 ## Costs
 - A deliberate difference on Ledgerline, such as a ported routine, used to pass. It now needs `--accept-difference`, and so does an event trigger that the source got after the copy.
 - From PostgreSQL 17 on, a partition that is added during the import needs the default that stands for its parent's identity.

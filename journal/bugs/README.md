@@ -912,6 +912,12 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W13403: `--accept-loss` closed a database of the same name in another cluster](W13403-accept-loss-closed-a-namesake.md) | Mended |
 | [W13404: `--accept-loss` hung if Ledgerline took logins but could not commit](W13404-accept-loss-hung-on-a-writer-that-cannot-commit.md) | Mended |
 | [W13902: `--accept-loss` still hung after a move with a way back](W13902-accept-loss-hung-on-a-slot.md) | Mended |
+| [W14300: `--finish` refused a migration that both sides had](W14300-finish-refused-a-migration-that-both-sides-had.md) | Mended |
+| [W14301: `import` dropped custom settings that began like harmless ones](W14301-import-dropped-custom-settings-that-began-like-harmless-ones.md) | Mended |
+| [W14302: `--finish` passes changes that its texts hide](W14302-finish-passes-changes-that-its-texts-hide.md) | **Partly open** |
+| [W14303: A moved managed source takes an application's writes to a later table](W14303-a-moved-managed-source-takes-writes-to-a-later-table.md) | **Open** |
+| [W14304: `--return` granted an owner rights that it had given up](W14304-return-granted-an-owner-rights-that-it-had-given-up.md) | Mended |
+| [W14307: A copy of disks from before the upgrade consumes the original's slot](W14307-a-copy-of-disks-from-before-the-upgrade-consumes-the-slot.md) | **Open** |
 
 ## Backups
 | Bug | Status |
@@ -1060,6 +1066,8 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [Z2: an upsert took a row that its view hides](Z2-an-upsert-took-a-hidden-row.md) | Mended |
 | [N111: An archive is unencrypted unless a key is given](N111-an-archive-is-readable-by-default.md) | A stated limit |
 | [N112: A role with few rights can harm other sessions](N112-any-role-can-end-a-listener.md) | **Partly open** |
+| [W14305: A stuck listener stopped the payments of a role with column grants](W14305-a-stuck-listener-stopped-payments.md) | Mended |
+| [W14306: A role without rights floods a channel, if it ends with a definer's notification](W14306-a-flood-passed-for-a-definers.md) | **Open** |
 | [N113: Row security and column privileges shipped after a partial review](N113-a-barrier-views-own-cast-quotes-a-hidden-row.md) | Mended |
 | [W2101: a parent's owner cannot index another role's partition](W2101-a-parents-owner-cannot-index-by-its-function.md) | Mended |
 | [W2510: the console shows what a subscriber's routine raises](W2510-console-shows-what-a-subscribers-routine-raises.md) | Mended |
