@@ -14,4 +14,4 @@ Counting a resumption only while the predecessor's archive grows was the other i
 Such a region now writes beside its successor, as it did under 0.3.0, until it is upgraded itself. The manual says so.
 
 ## Test
-`a_resumption_without_a_handover_stops_the_successor_only_if_it_followed_the_takeovers_record`, in `crates/sim/tests/regions/handovers.rs`.
+`a_resumption_without_a_handover_stops_the_successor_only_if_it_followed_the_takeovers_record`, in `crates/sim/tests/regions/handovers.rs`. It fails with the fix taken out.

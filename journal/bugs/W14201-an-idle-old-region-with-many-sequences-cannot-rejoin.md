@@ -10,4 +10,4 @@ By reading: each sequence that gives values back adds a row, so a page of counte
 The search also rewinds the maps of free pages, and a page that is formatted for the counters' tree. A commit cannot hide among those, since it changes a page that its own tree had before, or the catalog.
 
 ## Test
-`an_old_region_rejoins_although_giving_values_back_has_split_pages_of_counters`, in `crates/sim/tests/regions/times.rs`.
+`an_old_region_rejoins_although_giving_values_back_has_split_pages_of_counters`, in `crates/sim/tests/regions/times.rs`. It fails with the fix taken out.

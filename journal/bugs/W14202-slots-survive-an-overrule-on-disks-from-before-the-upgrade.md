@@ -13,4 +13,4 @@ The command could have recorded it, but 0.3.0 does not refuse a volume for that 
 The cost is that a site which is half upgraded must finish first. A node of 0.3.0 that was down meanwhile cannot read the volume's record until it is upgraded, and neither can one whose own `overrule-archive` was used beside a new leader.
 
 ## Test
-`a_cut_says_that_it_has_undone_commits_even_on_metadata_from_before_the_upgrade`, in `crates/sim/tests/scenarios/archive_veto.rs`. The command's refusal has no test.
+`a_cut_says_that_it_has_undone_commits_even_on_metadata_from_before_the_upgrade`, in `crates/sim/tests/scenarios/archive_veto.rs`. The command's refusal has no test. The scenario was not run on the old code, but the finder's script fails there, and passes now.

@@ -14,4 +14,4 @@ Counting from one common time was the other idea. But the margins disagree too: 
 The cost is one more small object for each promotion that skips, and a larger jump. The bound of a tenth still applies, so narrow sequences remain part of W11205.
 
 ## Test
-`each_region_that_is_forced_in_turn_begins_beyond_all_earlier_values`, in `crates/sim/tests/regions/times.rs`.
+`each_region_that_is_forced_in_turn_begins_beyond_all_earlier_values`, in `crates/sim/tests/regions/times.rs`. It fails with the fix taken out.
