@@ -6,7 +6,7 @@
 //! The bound is soft: a page with changes that are not yet durable (R6), or one that the applier
 //! has pinned, stays whatever the cache's size. So nobody ever waits for room, and half-served
 //! commits cannot deadlock over it. R3 bounds that excess. The pages that open transactions
-//! retain may add to it (`deadlines.rs`).
+//! retain or claim may add to it (`deadlines.rs`, `claims.rs`).
 
 use std::iter::successors;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
@@ -136,7 +136,10 @@ impl Cache {
         // Pages that are pinned or not yet durable stay however often the hand comes round.
         let most_sweeps = MAX_PASSES_FOR_ROOM * self.buckets / SWEEP_BUCKETS;
         for _ in 0..(pages * SWEEPS_PER_PAGE).min(most_sweeps) {
-            let least_bound = self.pace.least_bound(self.capacity, self.round.load(Relaxed));
+            // No sweep frees claimed pages or the writer's notes either.
+            let least_bound = self.pace.least_bound(self.capacity, self.round.load(Relaxed))
+                + self.claims.bytes()
+                + self.tally.noted_bytes.load(Relaxed);
             if wanted == 0 || self.charged_bytes() <= bound.max(least_bound) {
                 return;
             }
@@ -242,7 +245,7 @@ impl Cache {
             State::Behind(behind) => behind.frame(),
             State::Ready(frame) => frame,
         };
-        if self.is_pinned(frame) {
+        if self.is_pinned(frame) && !self.is_claimed(entry.id, frame) {
             sweep.found.pinned_bytes += frame.charge().bytes();
         }
         let usage = &mut frame.usage;
@@ -298,9 +301,13 @@ impl Cache {
         round % 2 == 1 && frame.pinned.load(Relaxed) == round
     }
 
+    fn is_claimed(&self, id: PageId, frame: &Frame) -> bool {
+        frame.usage.class == Class::Inner && self.claims.has(id)
+    }
+
     /// Decides what becomes of a frame whose credit has run out.
     fn judge(&self, id: PageId, frame: &mut Frame) -> Verdict {
-        if self.is_pinned(frame) {
+        if self.is_pinned(frame) || self.is_claimed(id, frame) {
             return Verdict::Keep;
         }
         let is_awaited_by_nobody = !frame.usage.is_held();

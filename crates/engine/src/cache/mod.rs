@@ -8,6 +8,7 @@ mod base;
 mod behind;
 mod charge;
 mod chunks;
+mod claims;
 mod deadlines;
 mod evict;
 mod filter;
@@ -30,6 +31,8 @@ use admission::Admission;
 pub(crate) use base::{Ahead, Base};
 use behind::Behind;
 use chunks::Chunks;
+pub(crate) use claims::Claim;
+use claims::Claims;
 use deadlines::Deadlines;
 use evict::SWEEP_BUCKETS;
 use filter::{Candidates, KeyFilter};
@@ -150,6 +153,7 @@ pub(crate) struct Cache {
     chunks: Chunks,
     admission: Admission,
     deadlines: Padded<Deadlines>,
+    claims: Arc<Claims>,
     filter_candidates: Candidates,
     probing: Probing,
     /// Set once the contents cannot be trusted. Old snapshots then read from storage.
@@ -230,6 +234,7 @@ impl Cache {
             chunks: Chunks::new(capacity),
             admission: Admission::new(buckets),
             deadlines: Padded::default(),
+            claims: Arc::default(),
             filter_candidates: Candidates::new(buckets),
             probing: Probing::new(config),
             closed: AtomicBool::new(false),

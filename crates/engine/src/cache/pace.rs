@@ -8,8 +8,8 @@
 //! drop, and halves after any other. At its highest, inner pages last about as long as hot leaves do, and
 //! whichever are used most stay. Packed pages pay it too, or they would outlast the inner ones.
 //!
-//! No toll frees a page that the applier has pinned. So while a round pins most of the cache, the other
-//! pages keep a share of it beyond the bound, which they give back when that round ends.
+//! No toll frees a page that is pinned or claimed (`claims.rs`). So while such pages take most of the cache,
+//! the others keep a share of it beyond the bound, which they give back afterwards.
 
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
@@ -43,6 +43,7 @@ pub(super) struct Pace {
 pub(super) struct Findings {
     pub dropped_leaf_bytes: usize,
     pub dropped_inner_bytes: usize,
+    /// Claimed pages are left out, since the claims keep their own sum.
     pub pinned_bytes: usize,
 }
 

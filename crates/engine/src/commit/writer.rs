@@ -20,7 +20,7 @@ use super::progress::Progress;
 use super::room::{Crowd, Promised};
 use super::spares::Spares;
 use super::{Chunk, Commit, CommitNumber, Seen, Unsettled, Writes, reclaim};
-use crate::cache::Base;
+use crate::cache::{Base, Cache, Claim};
 use crate::counters::Counters;
 use crate::escrow::Escrow;
 use crate::spill::Spill;
@@ -66,6 +66,7 @@ pub(crate) struct Writer {
     pub staging_turn: Arc<tokio::sync::Mutex<()>>,
     pub notes: Arc<LeafNotes>,
     pub spares: Padded<Spares>,
+    cache: Arc<Cache>,
     pub(super) counters: Arc<Counters>,
     pub(super) views: Arc<Views>,
     order: Padded<Mutex<Order>>,
@@ -196,6 +197,8 @@ pub(super) struct Pending {
     pub has_changes: bool,
     /// The times at which a sample of those commits were ordered.
     pub sampled: Vec<Instant>,
+    /// They keep the parents of those commits' blind writes cached until the round ends.
+    claims: Vec<Claim>,
 }
 
 /// The commits that the applier takes in one round.
@@ -262,6 +265,7 @@ impl Writer {
             log: log.clone(),
             progress: Progress::new(cut.base.lsn()),
             sequences: Sequences::default(),
+            cache: cut.base.cache.clone(),
             counters: counters.clone(),
             views: views.clone(),
             order: Padded(Mutex::new(order)),
@@ -426,6 +430,11 @@ impl Writer {
             None => bytes + commit.writes.spilled().map_or(0, Spill::history_bytes),
         };
         let (changes_catalog, transactions) = (commit.changes_catalog, commit.transactions());
+        let mut claim = None;
+        if !large && self.cache.lacks_inner_pages() {
+            let parents = commit.writes.all().iter().filter_map(|write| write.hint.parent_id());
+            claim = self.cache.claim(parents);
+        }
 
         let mut order = self.order.lock_spinning();
         if order.refusing {
@@ -440,6 +449,7 @@ impl Writer {
         let last_row = order.lingering.full_rows - 1;
         let fills = (order.pending.rows..order.pending.rows + writes).contains(&last_row);
         order.pending.rows += writes;
+        order.pending.claims.extend(claim);
         order.pending.sorted_rows += if commit.writes.is_sorted { writes } else { 0 };
         order.pending.transactions += transactions;
         order.transactions += transactions as u64;

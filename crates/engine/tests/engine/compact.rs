@@ -1,6 +1,6 @@
 //! Leaves' parents that take much of the cache, or more than all of it.
 
-use ledgerline_engine::Stats;
+use ledgerline_engine::{Checked, Group, Purpose, Stats};
 use rand::prelude::*;
 
 use crate::*;
@@ -92,6 +92,57 @@ async fn parents_that_do_not_fit_cost_one_read_each_and_do_not_spin_the_clock() 
     assert!((1000..2000).contains(&misses), "{before:?} {after:?}");
     assert!((after.clock_passes - before.clock_passes) * 8 < misses, "{before:?} {after:?}");
     assert!(most_bytes <= CACHE.cache_bytes as u64, "{most_bytes}");
+}
+
+/// Reads so many other parents that the clock replaces all those that it may.
+async fn read_everywhere(writer: &Arc<Engine>, tree: TreeId) {
+    let mut rng = StdRng::seed_from_u64(2);
+    for _ in 0..2000 {
+        let (mut transaction, row) = (begin(writer), rng.random_range(ROWS / 4..ROWS));
+        let snapshot = transaction.statement().unwrap();
+        assert!(transaction.get(&snapshot, tree, &key(row)).await.unwrap().is_some());
+    }
+}
+
+#[tokio::test]
+async fn a_parent_is_read_once_however_long_its_group_and_then_its_commit_wait() {
+    let volume = MemoryVolume::new();
+    let loader = new_writer(&volume);
+    let tree = tree_with(&loader, &[]).await;
+    fill(&loader, tree, ROWS).await;
+    let writer = volume.replica_with(Config { always_probes: true, ..CACHE });
+    volume.promote(&writer);
+    let other = tree_with(&writer, &[]).await;
+    read_everywhere(&writer, tree).await;
+
+    let (mut transaction, mut group) = (begin(&writer), Group::default());
+    group.begin(&mut transaction, false).unwrap();
+    let new_keys = (1..ROWS / 4).step_by(150).map(|row| [key(row), vec![0]].concat());
+    let rows = Vec::from_iter(new_keys.map(|key| group.row(tree, &key, Purpose::Insert)));
+    group.read_cached().unwrap();
+    while rows.iter().filter(|&&row| group.exists(row).is_err()).count() > 0 {
+        group.read_needed(&mut transaction).await.unwrap();
+    }
+    read_everywhere(&writer, tree).await;
+
+    volume.hold_applier(true);
+    put(&writer, other, "the applier", "stops after this").await;
+    rows.iter().for_each(|&row| group.put(row, b"").unwrap());
+    group.end_call(true);
+    assert_eq!(group.check(&mut transaction).await, Ok(Checked::Current));
+    let ticket = group.commit(&mut transaction).unwrap().unwrap();
+    group.end(&transaction);
+    read_everywhere(&writer, tree).await;
+
+    let before = writer.stats();
+    volume.hold_applier(false);
+    ticket.wait().await.unwrap();
+    eventually(|| writer.stats().blind_writes > before.blind_writes).await;
+    let after = writer.stats();
+    assert!(after.blind_writes - before.blind_writes > 30, "{before:?} {after:?}");
+    // The pages above the parents are not claimed.
+    assert!(after.inner_page_misses - before.inner_page_misses < 10, "{before:?} {after:?}");
+    assert!(before.cached_bytes <= CACHE.cache_bytes as u64, "{before:?}");
 }
 
 #[tokio::test]

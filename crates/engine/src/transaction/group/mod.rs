@@ -92,6 +92,8 @@ pub struct Group {
     descents: crate::tree::GroupDescents,
     probes: probing::RowProbes,
     cold: cold_rows::ColdRows,
+    /// They keep the parents of the rows' uncached leaves cached, if the cache is short of inner pages.
+    claims: Vec<crate::cache::Claim>,
     /// The running call's changes to `rows`, and the lengths of the two lists below when it began.
     undo: Vec<(u32, Use)>,
     call_start: (usize, usize),
@@ -150,7 +152,7 @@ impl Group {
         self.sorted.clear();
         self.merged = 0;
         self.named.clear();
-        (self.probes, self.cold) = Default::default();
+        (self.probes, self.cold, self.claims) = Default::default();
         self.descriptions.clear();
         (self.failed_checks, self.lock_waits, self.call) = (0, 0, 0);
         self.forget_calls();

@@ -95,6 +95,7 @@ impl Group {
             merged,
             probes,
             cold,
+            claims,
             ..
         } = self;
         let snapshot = snapshot.as_ref().expect("the group has begun");
@@ -127,9 +128,13 @@ impl Group {
             }
         }
         named.clear();
-        let mut unproven = Vec::new();
+        let (mut unproven, mut parents) = (Vec::new(), Vec::new());
+        let claims_parents = !self.is_read_only && view.base.cache.lacks_inner_pages();
         descents.run(&view.base, self.is_read_only, keys, |at, arrival| {
             let row = &mut rows[at as usize];
+            if claims_parents {
+                parents.extend(arrival.page_needed_again());
+            }
             if let Arrival::Unproven { leaf, hint, lsn } = arrival
                 && !row.tree.is_built_in()
             {
@@ -145,6 +150,7 @@ impl Group {
                 cold.found_late += usize::from((1..=at as usize).contains(&known));
             }
         });
+        claims.extend(view.base.cache.claim(parents.into_iter()));
         let depth = if cold.may_overtake { ProbeDepth::Filter } else { ProbeDepth::Leaf };
         probes.send(view, unproven, depth, rows);
         Ok(())

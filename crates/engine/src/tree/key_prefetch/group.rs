@@ -49,6 +49,15 @@ impl<'a> Arrival<'a> {
             None => Self::Unusable,
         }
     }
+
+    /// The inner page that the key's next descent will come to, or the applier if the key is written.
+    pub fn page_needed_again(&self) -> Option<PageId> {
+        match self {
+            Self::Found { hint, .. } | Self::Unproven { hint, .. } => hint.parent_id(),
+            Self::Blocked { page } => Some(*page),
+            Self::Unusable | Self::Cold { .. } => None,
+        }
+    }
 }
 
 #[derive(Default)]
