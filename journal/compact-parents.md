@@ -80,6 +80,43 @@ The rising keys' gap at 12 MB is not explained. Storage's CPU rose with it, the 
 **The census.** The writer had 140,463 leaves under 417 parents. Their cells took 15.8 bytes each, and their frames 17.3. The table of prepaid room adds 2.
 So 4 TB of leaves need 9.4 GB by arithmetic. Larger trees have separators a byte or two longer, and other leaves keep a twelfth of the cache. The manual asks for the share that was seen to cost nothing.
 
+## Claims: keeping a parent until its commit is applied
+A blind write needs its parent at the look-up and again in the applier. Under a backlog the parent was evicted in between. The second read was 0.002 a payment with a few payments under way, 0.4 with 64, and 1.06 with 600,
+and every commit waited for it. A hold for some passes of the clock cannot span that gap, since the clock turns faster as the backlog grows. A hold with a deadline would end at the first of several commits that share the parent.
+
+So while inner pages are being missed, a group counts a *claim* on each of its keys' parents until it ends, and a commit until its round ends. The clock passes over those pages. All claims together may take the cache's size.
+
+The ledger was made as above, by the code of the day. Each run had four cores, a fresh copy, and 4 or 5 s after a warm-up. The machine's load was one to three times its cores, and builds shared some runs' cores, so go by the counts.
+Each pair of figures is without claims and then with them, from single runs. Every run found all its acknowledged payments.
+
+| Cache | Clients; offered | Parents read | Mean cached, MB | The writer's µs | Storage's µs | p50, ms |
+|---|---|---|---|---|---|---|
+| 9 MB | 600; flat out | 0; 0 | 7.7; 7.8 | 104; 109 | 113; 101 | 53; 68 |
+| 3 MB | 2,500; 9,000 | 0.35; 0.25 | 3.1; 2.6 | 119; 159 | 113; 158 | 61; 8 |
+| 2 MB | 600; 4,000 | 1.97; 1.10 | 1.9; 2.0 | 237; 242 | 343; 294 | 47; 28 |
+| 2 MB | 100; flat out | 1.90; 1.16 | 1.8; 2.0 | 294; 262 | 449; 309 | 42; 33 |
+| 2 MB | 600; flat out | 1.48; 0.45 | 2.0; 2.8 | 195; 137 | 264; 140 | 100; 70 |
+| 2 MB | 2,500; 9,000 | 0.88; 0.32 | 2.6; 2.8 | 148; 134 | 179; 119 | 485; 291 |
+| 1 MB | 600; flat out | 3.18; 1.60 | 1.7; 2.0 | 290; 218 | 458; 293 | 165; 117 |
+| 1 MB | 2,500; 9,000 | 1.34; 0.78 | 1.8; 2.3 | 181; 144 | 218; 162 | 3,031; 635 |
+
+With 3 MB the build with claims had no backlog, so its batches were 25 payments against 434, and each payment cost more. With 600 clients flat out, 2 MB cost the writer 1.3 times what 9 MB did, where it had cost 1.9 times.
+
+**Under a deep backlog, the gain is mostly bought with memory.** Without claims, 3 MB and 600 clients flat out held 2.7 MB and read 0.36 parents, which is no worse than claims did with 2.8. There the calls under way want nearly every parent,
+so claims only let the cache swell for as long as that lasts. The rows that stay within their bound show the gain without that. In a cache of gigabytes, the parents of all calls under way are a small share.
+
+| A first version, with 2 MB and 600 clients flat out | Parents read | Mean cached, MB | The writer's µs |
+|---|---|---|---|
+| No claims | 1.57 | 2.1 | 189 |
+| Claims up to half of the cache | 1.44 | 2.1 | 210 |
+| Up to its size | 0.73 | 2.4 | 156 |
+| Up to twice that | 0.19 | 2.8 | 98 |
+
+The last was not chosen, since it is a larger cache by another name. The first version was worse than no claims with 1 MB, at 431 µs against 267. It took the greater of the pinned and the claimed bytes as what no sweep could free, and left
+out the table of prepaid room. We took that for a clock that turned in vain, without a profile. Adding all three cured it, and raised the 2.4 MB to 2.8.
+
+The test is `a_parent_is_read_once_however_long_its_group_and_then_its_commit_wait`. With claims bounded at zero, the applier reads all 40 of its parents again, and it fails. No test covers the bound on claims.
+
 ## Wrong guesses
 - **That only inner pages need pay the toll.** Packed leaves that nobody wanted then outlasted parents which would have fitted. A test found that once the cells had changed.
 - **That the applier's use of a parent should give it no credit,** so that those stay which commits have yet to reach. Reads fell from 1.84 to 1.75 a payment with 2 MB, and rose from 0.65 to 0.68 with 3 MB. It was left out.
@@ -91,6 +128,10 @@ So 4 TB of leaves need 9.4 GB by arithmetic. Larger trees have separators a byte
   A parent's read took some 30 µs of the writer and over 100 of storage, where a fifth went to applying the page's records and much of the rest to threads' hand-offs and sockets. Only the denser form would avoid those reads.
 - **At full size, a cache of about a 780th collapsed.** One run had 9 MB for 7 GB, and 2,500 clients who offered 60,000 a second. It made 8,000, at 653 µs of the writer and 1,283 of storage.
   A payment read 5.6 parents, each in a message of its own, and the calls had stopped running in groups. That was before packed pages paid the toll, and before later changes to grouping. With 36 MB a later build held the rate, and missed no parent.
-- **The applier reads a parent again if more are in flight than fit.** That was 0.002 reads a payment with a few payments under way, 0.4 with 64, and 1.06 with 600. In that last run a round's pins overdrew the cache:
-  it averaged 1.9 MB of 2, and one sample had 2.4. In a cache of gigabytes a round pins a negligible share.
+- **Nothing bounds the calls under way by the memory that their parents take.** Claims stop at the cache's size, and the applier reads the other parents again and pins them beyond that.
+  So with 600 clients a cache of 1 MB held 2.0, and one of 2 MB held 2.8. To hold calls back would keep the bound, but would make the groups smaller, and fewer keys would share each read. It was not built.
+- **Claims were not run at full size,** so we do not know whether that collapse is gone. We could not reproduce it in the small runs: even without claims, the calls now stayed in their groups, and a payment read at most 3.2 parents.
+- **A transaction outside a group claims its parents only once it is ordered.** It may still read one twice, at its insert and just before its commit.
+- **Each page read is still a message of its own,** though those of one round share a system call. To join them needs a new message, and was not tried.
+- **The seconds after a restart are as slow as before.** The cache is not full then, so nothing is evicted or claimed. That was not measured again.
 - **Holes in the heap were not measured.** Frames now have several sizes, and the cache is charged for the frames alone.
