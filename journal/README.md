@@ -59,6 +59,6 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 ## Records
 | Subject | Entries |
 |---|---|
-| Speed | [Release 0.3.0](measurements-0.3.0.md); [a new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [hundreds of machines](a-thousand-machines.md); [the fleet of 480](the-fleet.md); [the whole bad day](the-whole-bad-day.md); [where the time goes at full size](where-the-time-goes.md); [grouped calls on a quiet machine](grouped-calls-on-32-cores.md); [the targets on a quiet machine](the-targets-on-32-cores.md); [why the peak does not last](the-peak-and-the-disk.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md); [the merged tree beside both](merged-speed.md); [after fresh reads](speed-after-fresh-reads.md); [after shared rounds](speed-after-shared-rounds.md); [fourteen minutes on an aged ledger](fourteen-minutes.md); [200 GB on separate machines](measurements-200-gb.md); [what the fixes since 0.2.0 cost](cost-of-the-fixes.md); [after closing the known losses](after-the-known-losses.md); [what the fixes to 0.3.0 cost](cost-of-the-fixes-to-0.3.0.md); [the cold ledger](the-cold-ledger.md) |
+| Speed | [Release 0.3.0](measurements-0.3.0.md); [a new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [hundreds of machines](a-thousand-machines.md); [the fleet of 480](the-fleet.md); [the whole bad day](the-whole-bad-day.md); [where the time goes at full size](where-the-time-goes.md); [grouped calls on a quiet machine](grouped-calls-on-32-cores.md); [the targets on a quiet machine](the-targets-on-32-cores.md); [why the peak does not last](the-peak-and-the-disk.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md); [the merged tree beside both](merged-speed.md); [after fresh reads](speed-after-fresh-reads.md); [after shared rounds](speed-after-shared-rounds.md); [fourteen minutes on an aged ledger](fourteen-minutes.md); [200 GB on separate machines](measurements-200-gb.md); [what the fixes since 0.2.0 cost](cost-of-the-fixes.md); [after closing the known losses](after-the-known-losses.md); [what the fixes to 0.3.0 cost](cost-of-the-fixes-to-0.3.0.md); [the cold ledger](the-cold-ledger.md), and [its testing](testing/the-cold-path.md); [the bad day at the full rate](the-bad-day-at-the-full-rate.md) |
 | Promises | [The first list and its verdicts](promises-at-88c81b7.md); [every later check](outside-checks.md); [where the documents disagreed](contradictions.md); [those of 0.2.0](promises-of-0.2.0.md), which later entries cite as P7 and up |
 | Bugs | [**Every bug, by mechanism, open or mended**](bugs/README.md); [the earliest](bugs-found.md); [the known issues of 0.1.0](known-issues-0.1.0.md); [the changes that led to it](before-0.1.0.md); [those found in 75bfca7](unlanded-work.md); [and in its SQL](unlanded-work-sql.md) |

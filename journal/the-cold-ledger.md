@@ -52,6 +52,7 @@ A run took 10 s, after 8. In the first round the host withheld 9 to 10 cores fro
 - **Wrong guess: that running a call once would save a fifth of the writer.** It saved 1 to 13 µs. Its probes, which bring no page, took two fifths off storage's reads.
 - **The first two changes show no gain here beyond the noise.** They are for a restart and for a cache that is too small, which these runs do not have.
 
-## The question for separate machines
-On 32 cores a writer of 8 now sustains 128,000 payments a second through a gateway. One machine has no limit on packets, and no zone to lose.
-Does the whole bad day hold at the full rate, with 30 storage machines and 15 replicas, and how far is each minute from a floor that runs beside it?
+## After
+@@AFTER@@
+## On separate machines
+[The bad day at the full rate](the-bad-day-at-the-full-rate.md) made 56,000 a second, and missed its target in every minute.
