@@ -204,3 +204,8 @@ Each was read by a model that had not written it. The reader of [the regions' ch
 | New wordings in `import_drift.rs`, `import_edges.rs` and `import_finish.rs` | As strict. Each change is still named, and most more exactly. |
 | In `import_return.rs` the other cluster is an annex | As strict. It is still a separate cluster, and both assertions stay. |
 | `import_managed.rs` checks a partition's identity | Stricter, but only with PostgreSQL 18. |
+
+## Two tests that fail by chance
+Each passed in one full run and failed in the next, and neither was changed.
+- `backups::a_damaged_or_missing_object_is_named_and_never_gives_a_wrong_row`. Its restore named the damaged object before it had written the cluster's file, so `up` made a new cluster where the test expects a refusal. We infer that a merge had put the last batch into that object.
+- `blind::windows_widen_for_late_keys_although_their_leaves_are_only_probed`. A late burst made 67 probes where it allows 59. It passed about 1,000 times by itself, and the cause is unknown.

@@ -53,6 +53,33 @@ A run took 10 s, after 8. In the first round the host withheld 9 to 10 cores fro
 - **The first two changes show no gain here beyond the noise.** They are for a restart and for a cache that is too small, which these runs do not have.
 
 ## After
-@@AFTER@@
+Single runs of 915f4421, which has nearly all of the changes, on a quiet host, and one ledger.
+
+| | 60 s, just after the load | 45 s | A gateway, 8 cores, flat out | A cache of 36 MB, 15 s |
+|---|---|---|---|---|
+| Payments a second | 60,000 | 60,000 | 127,900 | 67,200, clearing the restart's backlog |
+| p50; p99; the worst 10 s, ms | 9.0; 18.6; 24.7 | 8.4; 14.2; 15.9 | 37; 73; 74 | 10.6; 1,770; 1,786 |
+| The writer; storage, µs | 97; 88 | 93; 86 | 54; 52 | 95; 105 |
+| Calls in a group | 15 | 16 | 104 | 17 |
+| A probe; batching; planning; the quorum; waking, mean ms | | 1.9; 1.2; 0.7; 1.3; 0.5 | 4.7; 1.8; 2.1; 3.6; 3.2 | 3.0; 1.3; 1.0; 2.7; 1.0 |
+
+4784cf1e then ran three times in turn with 0.3.0. **From late in the first round on, both builds slowed down many times over, and later loads failed.** We infer that the two ledgers and their archives had filled the disk, which was not measured.
+
+| Round | Build | 30 s: the rate; p99, ms; the writer's µs; storage's | A gateway, 8 cores: the rate; the same costs | The peak | One client | Rising keys: the rate |
+|---|---|---|---|---|---|---|
+| 1 | 0.3.0 | 55,200; 12,386; 101; 144 | 82,200; 73; 100 | 613,000 | 739 | 60,000 |
+| | New | 67,100; 3,572; 85; 77 | 129,300; 48; 40 | 649,000 | 732 | 16,500 |
+| 2 | 0.3.0 | 60,700; 332; 117; 139 | 28,200 | 10,700 | 814 | |
+| | New | 60,000; 17.2; 91; 89 | 15,200 | 34,700 | 710 | |
+| 3 | 0.3.0 | 13,300; 29,491 | 13,900 | 9,800 | 650 | |
+| | New | 32,700; 14,221 | 7,000 | 700 | 532 | |
+
+### What stands in the way
+- **CPU at 60,000 a second is about 90 µs for the writer and for storage, against 60 and 50.** The same code meets both aims when it is saturated, with groups of 100. A writer that keeps up has groups of 16, and longer rounds would spend the 5 ms that the p99 has left. Its profile is flat: no function has over 5%.
+- **The first eight seconds after a restart** made 8,000 a second, while parents and filters were read. A first run after a load also meets the archive's first base, and the making of all filters.
+- **A cache of 9 MB collapsed,** to 8,000 a second, on the first of these builds. [One cause was mended and one cure tried,](compact-parents.md) and it was not run again at full size.
+- **One idle client** is [no faster](gathering-calls.md).
+- Forecasts were kept, since their removal was built but not timed. No controller of grouping was deleted.
+
 ## On separate machines
 [The bad day at the full rate](the-bad-day-at-the-full-rate.md) made 56,000 a second, and missed its target in every minute.
