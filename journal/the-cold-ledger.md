@@ -74,7 +74,18 @@ Single runs of 915f4421, which has nearly all of the changes, on a quiet host, a
 | 3 | 0.3.0 | 13,300; 29,491 | 13,900 | 9,800 | 650 | |
 | | New | 32,700; 14,221 | 7,000 | 700 | 532 | |
 
+The final code then ran in turn with 0.3.0 on an empty disk, with a fifth of the ledger for the other keys. Each of those ran once, for 6 s.
+
+| | The peak, thousands | One client | Rising keys: p99; the writer's µs; storage's | Eight ranges | UUID keys |
+|---|---|---|---|---|---|
+| 0.3.0 | 562; 661; 654 | 751; 807; 739 | 7.8; 99; 70 | 12.5; 132; 104 | 15.7; 140; 102 |
+| New | 629; 651; 637 | 709; 803; 832 | 9.3; 82; 52 | 11.5; 89; 67 | **27.3;** 111; 77 |
+
+**The one run of ten minutes missed the target.** The p99 was 20 ms or less in 32 of its 60 spans of 10 s. For 500 s it held the rate, mostly at 13 to 20 ms, with 18 spans of 21 to 328.
+Then it fell behind, and it ended with the machine's disk of 92 GB full, at 54,000 a second in all. The writer took 108 µs and storage 119.
+
 ### What stands in the way
+- **The tail over ten minutes.** The writer's own stages had p99s of 2 to 6 ms, a node's fsync 33 and the quorum 49. So it is the shared disk, but no timeline says which work stalls it.
 - **CPU at 60,000 a second is about 90 µs for the writer and for storage, against 60 and 50.** The same code meets both aims when it is saturated, with groups of 100. A writer that keeps up has groups of 16, and longer rounds would spend the 5 ms that the p99 has left. Its profile is flat: no function has over 5%.
 - **The first eight seconds after a restart** made 8,000 a second, while parents and filters were read. A first run after a load also meets the archive's first base, and the making of all filters.
 - **A cache of 9 MB collapsed,** to 8,000 a second, on the first of these builds. [One cause was mended and one cure tried,](compact-parents.md) and it was not run again at full size.
