@@ -389,6 +389,17 @@ async fn a_listing_of_s3_goes_on_past_its_first_page() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_or_missing_object_is_named_and_never_gives_a_wrong_row() {
+    for _ in 0..10 {
+        if check_damage_to_a_new_archive().await {
+            return;
+        }
+    }
+    panic!("no restore got under way");
+}
+
+/// Returns false if the first restore rightly named the damage before it had made a cluster, which leaves
+/// nothing half done to check. Which objects it reads first depends on how the archive was merged.
+async fn check_damage_to_a_new_archive() -> bool {
     let (cluster, url, folder) = archived(&format!("{SMALL} --groups 4")).await;
     let client = cluster.writer().await;
     let fill = "CREATE TABLE t AS SELECT g, md5(g::text) FROM generate_series(1, 200000) g";
@@ -439,7 +450,7 @@ async fn a_damaged_or_missing_object_is_named_and_never_gives_a_wrong_row() {
 
         let restored = cluster.annex(1);
         expect_named(&restored).await;
-        half_done.get_or_insert(restored);
+        half_done.get_or_insert((restored.dir.join("cluster.toml").exists(), restored));
 
         let mut looked_at = cluster.annex(2);
         let opened = run(&mut looked_at.restore_command(&format!("{source} --read-only"))).await;
@@ -452,14 +463,19 @@ async fn a_damaged_or_missing_object_is_named_and_never_gives_a_wrong_row() {
     }
 
     // What was left half done is no cluster, but goes on once the object is back.
-    let restored = half_done.unwrap();
+    let (got_under_way, restored) = half_done.unwrap();
     expect_named(&restored).await;
-    let said = complaint(&mut restored.command("up --detach")).await;
-    assert!(said.contains("has not finished"), "{said}");
+    if got_under_way {
+        let said = complaint(&mut restored.command("up --detach")).await;
+        assert!(said.contains("has not finished"), "{said}");
+    } else {
+        assert!(!restored.dir.join("data").exists(), "a restore has lost its cluster's file");
+    }
     std::fs::write(&object, sound).unwrap();
     cluster.run("backups --verify").await;
     let restored = restored.restore_from(&format!("{source} {SMALL}")).await;
     assert_eq!(ask(&restored.writer().await, sum).await, right);
+    got_under_way
 }
 
 #[tokio::test(flavor = "multi_thread")]
